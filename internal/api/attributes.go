@@ -31,6 +31,8 @@ func formatAttributes(block []byte) (Attributes, error) {
 		AtomicAggregate:   view.Present.Has(bgp.AttributeAtomicAggregate),
 		Other:             formatOtherAttributes(&view),
 	}
+	attributes.ExtendedCommunities = formatList(view.ExtendedCommunities, config.ExtendedCommunitySize, formatExtendedCommunity)
+	attributes.OnlyToCustomer = view.OnlyToCustomer
 	if view.Present.Has(bgp.AttributeMED) {
 		attributes.MED = new(view.MED)
 	}
@@ -58,6 +60,10 @@ func formatLargeCommunity(value []byte) string {
 	return config.LargeCommunity{
 		binary.BigEndian.Uint32(value), binary.BigEndian.Uint32(value[4:]), binary.BigEndian.Uint32(value[8:]),
 	}.String()
+}
+
+func formatExtendedCommunity(value []byte) string {
+	return config.DecodeExtendedCommunity(value).String()
 }
 
 func formatIdentifier(value []byte) string {

@@ -43,6 +43,13 @@ type Backend interface {
 	// client, so no lock is held during the call. It does not retain its argument.
 	WalkRoutes(ctx context.Context, filter RouteFilter, visit func(*Route) error) error
 
+	// ExplainExport returns prefix with the one path that Client.ExplainExport describes.
+	ExplainExport(ctx context.Context, prefix netip.Prefix, neighbor netip.Addr) (Route, error)
+
+	GetRPKI(ctx context.Context) (RPKIStatus, error)
+	// ListRPKIRecords returns those that cover prefix, the longest first.
+	ListRPKIRecords(ctx context.Context, prefix netip.Prefix) ([]RPKIRecord, error)
+
 	// GetISISDatabase and ListISISRoutes return ErrNotFound if IS-IS is not configured.
 	GetISISDatabase(ctx context.Context) (ISISDatabase, error)
 	ListISISRoutes(ctx context.Context) ([]ISISRoute, error)

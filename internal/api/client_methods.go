@@ -93,6 +93,11 @@ func (f RouteFilter) encodeQuery() string {
 	if f.AdvertisedTo.IsValid() {
 		query.Set("advertised_to", f.AdvertisedTo.String())
 	}
+	for name, value := range f.ListParameters() {
+		if *value != "" {
+			query.Set(name, *value)
+		}
+	}
 	return query.Encode()
 }
 

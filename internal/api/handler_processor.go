@@ -41,6 +41,9 @@ func (h *processorHandler) addRoutes(s *server) {
 	handleDump(s, "GET /v1/routes", contentTypeJSONLines, h.dumpRoutes)
 	handleDump(s, "GET /v1/routes.mrt", contentTypeBinary, h.dumpMRT)
 
+	handleQuery(s, "GET /v1/rpki", passContext(h.backend.GetRPKI))
+	handleQuery(s, "GET /v1/rpki/records/{destination...}", h.listRPKIRecords)
+
 	handleQuery(s, "GET /v1/isis/database", passContext(h.backend.GetISISDatabase))
 	handleQuery(s, "GET /v1/isis/database/own", passContext(h.getOwnLSPs))
 	handleQuery(s, "GET /v1/isis/routes", passContext(h.backend.ListISISRoutes))

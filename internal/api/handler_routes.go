@@ -39,6 +39,15 @@ func (h *processorHandler) lookupRoute(request *http.Request) (Route, error) {
 	if !match.Prefix.IsValid() {
 		return Route{}, Errorf(ErrNotFound, "no route covers %s", destination)
 	}
+	if query := request.URL.Query(); query.Has("advertised_to") {
+		receiver, err := ParseNeighborAddress(query.Get("advertised_to"))
+		if err == nil {
+			match, err = h.backend.ExplainExport(request.Context(), match.Prefix, receiver)
+		}
+		if err != nil {
+			return Route{}, err
+		}
+	}
 	return match, describeRoute(&match)
 }
 
@@ -113,6 +122,18 @@ func (h *processorHandler) dumpMRT(request *http.Request, writer io.Writer) erro
 	})
 }
 
+func (s *RouteSearch) setCondition(name string, values []string) error {
+	field := s.ListParameters()[name]
+	switch {
+	case field == nil:
+		return errors.New("only family, neighbor, advertised_to, best, community, as_path, rpki and within exist")
+	case len(values) > 1 || values[0] == "":
+		return errors.New("takes exactly one value")
+	}
+	*field = values[0]
+	return nil
+}
+
 // walkRoutes visits the routes that the query parameters of request select.
 func (h *processorHandler) walkRoutes(request *http.Request, visit func(*Route) error) error {
 	var filter RouteFilter
@@ -129,7 +150,7 @@ func (h *processorHandler) walkRoutes(request *http.Request, visit func(*Route) 
 		case "best":
 			filter.BestOnly, err = strconv.ParseBool(values[0])
 		default:
-			err = errors.New("only family, neighbor, advertised_to and best exist")
+			err = filter.setCondition(name, values)
 		}
 		if err != nil {
 			return Errorf(ErrInvalid, "parameter %q: %v", name, err)

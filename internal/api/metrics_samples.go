@@ -23,6 +23,7 @@ func (h *processorHandler) collectMetrics(ctx context.Context, sink metricSink) 
 	if summaryError == nil {
 		addBGPMetrics(sink, &summary)
 	}
+	h.addRPKIMetrics(ctx, sink)
 	sink.addFlag("scrape_complete", "Whether the active processor reported all of its state.", redundancyError == nil && summaryError == nil)
 }
 

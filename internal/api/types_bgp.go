@@ -125,6 +125,7 @@ type RouteFilter struct {
 	BestOnly bool
 	// AdvertisedTo selects the routes exported to that neighbor, as it receives them.
 	AdvertisedTo netip.Addr
+	RouteSearch
 }
 
 // Route is a prefix and its paths.
@@ -151,6 +152,12 @@ type Path struct {
 	// Reason is the decision step at which the best path beat the runner-up or
 	// another path lost, or the cause of a rejection. Dumps may leave it empty.
 	Reason string `json:"reason,omitempty"`
+	// Terms lists those of the import policy that the path matches, or of the export policy for an advertised
+	// route. The last one has decided, if it has an action. Dumps omit them.
+	Terms []PolicyTerm `json:"terms,omitempty"`
+	// RPKI is the validation state, if a cache is configured. RPKIReason explains "invalid". Only lookups and searches have them.
+	RPKI       string `json:"rpki,omitempty"`
+	RPKIReason string `json:"rpki_reason,omitempty"`
 	// WireAttributes are the path attributes in wire form, with four-byte AS
 	// numbers and without a next hop. The server derives Attributes.
 	WireAttributes []byte `json:"-"`
@@ -175,6 +182,9 @@ type Attributes struct {
 	ClusterList       []string `json:"cluster_list,omitempty"`
 	AtomicAggregate   bool     `json:"atomic_aggregate,omitempty"`
 	Aggregator        string   `json:"aggregator,omitempty"`
+	// ExtendedCommunities and OnlyToCustomer are in Other too.
+	ExtendedCommunities []string `json:"extended_communities,omitempty"`
+	OnlyToCustomer      uint32   `json:"only_to_customer,omitempty"`
 	// Other holds each remaining attribute as "type code:hexadecimal value".
 	Other []string `json:"other_attributes,omitempty"`
 }

@@ -23,6 +23,7 @@ func newShowCommand() *cobra.Command {
 		newCommandGroup("bgp", "Show BGP sessions", newShowSummaryCommand(), newShowNeighborCommand()),
 		newShowISISCommand(),
 		newShowRouteCommand(),
+		newShowRPKICommand(),
 		newShowFIBCommand(),
 		newShowBFDCommand(),
 		newShowCardsCommand(),

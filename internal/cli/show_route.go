@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,8 +20,10 @@ func newShowRouteCommand() *cobra.Command {
 		Use:     "route [ADDRESS|PREFIX]",
 		Aliases: []string{"routes"},
 		Short:   "Show all paths to a destination and why the best one won, or stream the RIB",
-		Example: "  nsfr show route 203.0.113.7\n  nsfr show route --best --family ipv6",
-		Args:    acceptArguments(0, 1),
+		Example: "  nsfr show route 203.0.113.7\n  nsfr show route --best --family ipv6\n" +
+			"  nsfr show route 203.0.113.0/24 --advertised-to 192.0.2.2\n" +
+			"  nsfr show route --community '64500:*' --as-path _174_ --within 100.0.0.0/8",
+		Args: acceptArguments(0, 1),
 	}
 	filter := addRouteFilterFlags(command)
 	return newClientCommand(command, func(ctx context.Context, call invocation) error {
@@ -30,12 +33,15 @@ func newShowRouteCommand() *cobra.Command {
 				return call.client.WalkRoutes(call.command.Context(), *filter, visit)
 			})
 		}
-		if *filter != (api.RouteFilter{}) {
-			return errors.New("--advertised-to, --best, --family and --neighbor apply only to the whole table, not to one destination")
+		if *filter != (api.RouteFilter{AdvertisedTo: filter.AdvertisedTo}) {
+			return errors.New("all filters but --advertised-to apply only to the whole table, not to one destination")
 		}
 		destination, err := api.ParseDestination(call.arguments[0])
 		if err != nil {
 			return err
+		}
+		if filter.AdvertisedTo.IsValid() {
+			return showExport(ctx, call, destination, filter.AdvertisedTo)
 		}
 		found, err := call.client.LookupRoute(ctx, destination)
 		if err != nil {
@@ -60,7 +66,24 @@ func addRouteFilterFlags(command *cobra.Command) *api.RouteFilter {
 		filter.Family = new(route.Family)
 		return filter.Family.UnmarshalText([]byte(text))
 	})
+	for name, field := range filter.ListParameters() {
+		command.Flags().Func(strings.ReplaceAll(name, "_", "-"), searchFlagUsages[name], func(text string) error {
+			if *field != "" || text == "" {
+				return errors.New("it takes exactly one value")
+			}
+			*field = text
+			_, _, err := filter.Parse()
+			return err
+		})
+	}
 	return filter
+}
+
+var searchFlagUsages = map[string]string{
+	"community": "only paths with this standard, large or extended `COMMUNITY`, or one of a range such as 64500:*",
+	"as_path":   "only paths whose AS path matches this `PATTERN`, such as _174_",
+	"rpki":      "only paths with this validation `STATE`: valid, invalid or not-found",
+	"within":    "only this `PREFIX` and its subnets",
 }
 
 const routeLegend = "Status: > best, m multipath, b backup, S stale, x rejected. Origin: i IGP, e EGP, ? incomplete.\n\n"
@@ -94,22 +117,33 @@ func printRouteDetails(output *textOutput, printed api.Route) {
 	for _, path := range printed.Paths {
 		output.printLine("\n%s From %s%s%s%s", chooseText(path.Best, ">", " "), formatAddress(path.Neighbor, "this router"),
 			chooseText(path.Multipath, ", multipath", ""), chooseText(path.Backup, ", backup", ""), chooseText(path.Stale, ", stale", ""))
-		output.printField("    "+chooseText(path.Best, "Best", chooseText(path.Rejected, "Rejected", "Not best")), path.Reason)
-		output.printField("    Next hop", formatAddress(path.NextHop, ""))
-		output.printField("    Port", path.Port)
-		if path.Origin == "" {
-			continue
-		}
-		output.printField("    AS path", cmp.Or(path.ASPath, "empty"))
-		output.printField("    Origin", path.Origin)
-		output.printField("    Local preference", fmt.Sprint(path.LocalPreference))
-		output.printField("    MED", formatMED(path.MED))
-		output.printField("    Communities", strings.Join(path.Communities, " "))
-		output.printField("    Large communities", strings.Join(path.LargeCommunities, " "))
-		output.printField("    Originator", path.OriginatorID)
-		output.printField("    Cluster list", strings.Join(path.ClusterList, " "))
-		output.printField("    Atomic aggregate", chooseText(path.AtomicAggregate, "yes", ""))
-		output.printField("    Aggregator", path.Aggregator)
-		output.printField("    Other attributes", strings.Join(path.Other, " "))
+		output.printField("    "+chooseText(path.Best, "Best", chooseText(path.Rejected, "Rejected", "Not best")), formatReason(&path))
+		printPathDetails(output, &path, "Import")
 	}
+}
+
+func printPathDetails(output *textOutput, path *api.Path, direction string) {
+	printTerms(output, path, direction)
+	output.printField("    Next hop", formatAddress(path.NextHop, ""))
+	output.printField("    Port", path.Port)
+	if path.Origin == "" {
+		return
+	}
+	output.printField("    AS path", cmp.Or(path.ASPath, "empty"))
+	output.printField("    Origin", path.Origin)
+	output.printField("    RPKI", strings.TrimSuffix(path.RPKI+": "+path.RPKIReason, ": "))
+	output.printField("    Local preference", chooseText(path.NoLocalPreference, "", fmt.Sprint(path.LocalPreference)))
+	output.printField("    MED", formatMED(path.MED))
+	output.printField("    Communities", strings.Join(path.Communities, " "))
+	output.printField("    Large communities", strings.Join(path.LargeCommunities, " "))
+	output.printField("    Extended communities", strings.Join(path.ExtendedCommunities, " "))
+	output.printField("    Only to customer", chooseText(path.OnlyToCustomer == 0, "", fmt.Sprint(path.OnlyToCustomer)))
+	output.printField("    Originator", path.OriginatorID)
+	output.printField("    Cluster list", strings.Join(path.ClusterList, " "))
+	output.printField("    Atomic aggregate", chooseText(path.AtomicAggregate, "yes", ""))
+	output.printField("    Aggregator", path.Aggregator)
+	isPrinted := func(attribute string) bool {
+		return strings.HasPrefix(attribute, "16:") || strings.HasPrefix(attribute, "35:")
+	}
+	output.printField("    Other attributes", strings.Join(slices.DeleteFunc(path.Other, isPrinted), " "))
 }

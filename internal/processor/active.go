@@ -90,6 +90,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.replication.RunRetention)
 		tasks.Go(func() { p.priority.followEpoch(a) })
 		tasks.Go(a.publishCheckpoints)
+		tasks.Go(func() { p.rpki.RunActive(a.ctx, a.takeover.converged) })
 		tasks.Go(func() { a.rib.EnforceLimits(a.ctx) })
 	}
 	<-epochContext.Done()

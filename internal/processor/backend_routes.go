@@ -24,6 +24,7 @@ func (p *processor) LookupRoute(_ context.Context, prefix netip.Prefix) (api.Rou
 	if paths := result.Paths; len(paths) > 0 && paths[0].Best && paths[0].Reason == "" {
 		paths[0].Reason = explainBestPath(paths[1:])
 	}
+	p.addOriginStates(result)
 	return *result, nil
 }
 
@@ -71,6 +72,9 @@ func (p *processor) WalkRoutes(_ context.Context, filter api.RouteFilter, visit 
 		}
 		for found := range walk(family) {
 			if result := formatter.format(found); len(result.Paths) > 0 {
+				if filter.RouteSearch != (api.RouteSearch{}) {
+					p.addOriginStates(result)
+				}
 				if err := visit(result); err != nil {
 					return err
 				}
@@ -96,20 +100,36 @@ func (a *active) chooseWalk(filter api.RouteFilter) (func(route.Family) iter.Seq
 		}
 		source = sender.source
 	}
+	var receiver *rib.Neighbor
 	if filter.AdvertisedTo.IsValid() {
-		receiver, err := a.findNeighbor(filter.AdvertisedTo)
-		if err != nil {
+		var err error
+		if receiver, err = a.findReceiver(filter.AdvertisedTo); err != nil {
 			return nil, err
 		}
-		if receiver.routes.HasUnknownAdvertisements() {
-			return nil, api.Errorf(api.ErrRefused, "the routes that the previous processor sent to %s are unknown until they are resent and the policies are evaluated", filter.AdvertisedTo)
-		}
-		return receiver.routes.WalkAdvertised, nil
+	}
+	if filter.RouteSearch != (api.RouteSearch{}) {
+		return a.newSearchWalk(filter.RouteSearch, rib.Search{Receiver: receiver, Source: source, BestOnly: filter.BestOnly})
+	}
+	if receiver != nil {
+		return receiver.WalkAdvertised, nil
 	}
 	if filter.BestOnly || source != route.NoSource {
 		return func(family route.Family) iter.Seq[rib.Route] { return a.rib.WalkSource(family, source) }, nil
 	}
 	return a.rib.Walk, nil
+}
+
+// findReceiver returns a neighbor whose advertised routes are known.
+func (a *active) findReceiver(address netip.Addr) (*rib.Neighbor, error) {
+	receiver, err := a.findNeighbor(address)
+	if err != nil {
+		return nil, err
+	}
+	if receiver.routes.HasUnknownAdvertisements() {
+		return nil, api.Errorf(api.ErrRefused,
+			"the routes that the previous processor sent to %s are unknown until they are resent and the policies are evaluated", address)
+	}
+	return receiver.routes, nil
 }
 
 // routeFormatter converts RIB routes to API routes.
@@ -150,6 +170,7 @@ func (f *routeFormatter) format(found rib.Route) *api.Route {
 			Stale:          path.Stale,
 			Rejected:       path.IsRejected(),
 			Reason:         path.Reason,
+			Terms:          describeTerms(path.Terms),
 			WireAttributes: path.Attributes,
 		})
 	}

@@ -42,6 +42,7 @@ import (
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/rpki"
 	"nsfr/internal/processor/session"
 	"nsfr/internal/wire/bgp"
 )
@@ -86,6 +87,7 @@ type processor struct {
 	node      *redundancy.Node
 	startTime time.Time
 	guard     *importguard.Guard
+	rpki      *rpki.Service
 	// standby is used only by runStandby and runActive, which never overlap.
 	standby replication.Standby
 	// latestRIB is the RIB that was created last, for the watchdog.
@@ -161,6 +163,9 @@ func run(ctx context.Context, options Options, threads heartbeatThreads, serve f
 	if options.FollowsKill && !failpoint.IsEnabled("die-on-marked-update") {
 		p.guard.ClearPreviousDeath()
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.startRPKI(ctx, options.StateDirectory)
 	p.standby = replication.Standby{
 		GetFatalNeighbor: p.getFatalNeighbor, OnCopy: p.priority.setCopying,
 		Endpoint: endpoint, Logger: options.Logger, NewTables: func() replication.Tables { return p.newTables(rib.Options{Standby: true}) },
@@ -255,6 +260,7 @@ func (p *processor) applyRevision(revision configstore.Config) {
 	}
 	compiled.inheritImportRevision(p.compiled.Load())
 	p.compiled.Store(&compiled)
+	p.rpki.Configure(compiled.RPKI.Caches)
 	p.management.publish(&compiled)
 	if active := p.active.Load(); active != nil {
 		active.applyConfig(compiled)

@@ -24,6 +24,7 @@ const maxStandbyDelay = time.Second
 // runStandby follows the active processor of epoch, and then uses the time of the election.
 func (p *processor) runStandby(ctx context.Context, epoch fabric.Epoch) error {
 	go p.endpoint.DialSpares(ctx, fabric.ServiceCardControl)
+	p.followRPKI(ctx, epoch)
 	p.standby.Follow(ctx, epoch)
 	collector.Postpone(garbagePercent)
 	p.standby.PrepareTakeover()

@@ -28,6 +28,7 @@ func (p *processor) newTables(options rib.Options) *tables {
 	options.BuildID, options.MemoryBytes = buildinfo.GetBuildID(), memory.GetLimit()
 	created := &tables{rib: rib.New(options), routes: map[netip.Addr]*rib.Neighbor{}, processor: p, earlierLayouts: map[uint64]*layout{}}
 	p.latestRIB.Store(created.rib)
+	p.rpki.Attach(created.rib.SetRecords)
 	return created
 }
 
