@@ -146,7 +146,7 @@ func (r *Replica) Expire(now time.Time) (changeCount int) {
 
 func (r *Replica) expireFamily(family route.Family, now time.Time) (changeCount int) {
 	// At a recovery deadline, the neighbors' own timers remove the routes.
-	filter, needsWithdrawal := new(expiryFilter), map[route.SourceID]bool{}
+	filter, needsWithdrawal := r.newExpiryFilter(), map[route.SourceID]bool{}
 	for source, neighbor := range r.directory.Neighbors {
 		switch state, port := &neighbor.Families[family], r.neighborPorts[neighbor.Address]; {
 		case state.RecoveryDeadline.HasExpired(now) && state.HasRecoveryMarks:

@@ -11,6 +11,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/processor/rib"
 )
 
@@ -35,9 +36,10 @@ type feed struct {
 	acknowledgements chan acknowledgement
 	readError        error
 
-	sentLayout *Layout
-	sentPorts  *[]rib.Port
-	sent       position
+	sentLayout   *Layout
+	sentPorts    *[]rib.Port
+	sentNextHops *fib.DynamicNextHops
+	sent         position
 	// inputFrame is reused for each frameInput.
 	inputFrame []byte
 }
@@ -163,6 +165,16 @@ func (f *feed) writeLayout(layout *Layout, ports *[]rib.Port) (err error) {
 	return err
 }
 
+// writeNextHops follows the reading of routes, and precedes their frames.
+func (f *feed) writeNextHops() error {
+	current := f.programmer.GetDynamicNextHops()
+	if current == f.sentNextHops {
+		return nil
+	}
+	f.sentNextHops = current
+	return fabric.WriteJSONFrame(f.writer, frameNextHops, current.List())
+}
+
 // sendInstalled starts the standby's mirror of the FIB. The layout precedes it, because
 // tables that already have prefixes would treat their first config as a commit.
 func (f *feed) sendInstalled(ctx context.Context) (err error) {
@@ -173,6 +185,9 @@ func (f *feed) sendInstalled(ctx context.Context) (err error) {
 		return err
 	}
 	sequence, batches := f.rib.CopyInstalled()
+	if err := f.writeNextHops(); err != nil {
+		return err
+	}
 	for changes := range batches {
 		if err = fabric.WriteFrame(f.writer, frameInstalled, cardlink.NewRouteBatch(changes)); err != nil {
 			break
@@ -232,7 +247,7 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 	for _, id := range next.flushed {
 		err = cmp.Or(err, fabric.WriteJSONFrame(f.writer, frameFlush, id))
 	}
-	err = cmp.Or(err, f.writeLayout(next.layout, next.ports))
+	err = cmp.Or(err, f.writeLayout(next.layout, next.ports), f.writeNextHops())
 	for _, part := range next.parts {
 		for _, sent := range part.entries {
 			err, size = cmp.Or(err, f.writeEntry(sent)), size+len(sent.input)

@@ -148,6 +148,12 @@ func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, p
 			return fmt.Errorf("decode ports: %w", err)
 		}
 		table.SetPorts(ports)
+	case frameNextHops:
+		var hops []route.DynamicNextHop
+		if err := json.Unmarshal(payload, &hops); err != nil {
+			return fmt.Errorf("decode next hops: %w", err)
+		}
+		table.SetInstalledNextHops(hops)
 	case frameInstalled, frameRoutes:
 		batch, err := cardlink.ParseRouteBatch(payload)
 		f.routes = append(f.routes, batch)

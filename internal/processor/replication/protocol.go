@@ -71,6 +71,7 @@ const (
 	frameRoundEnd // empty
 	frameFlush    // LogID as JSON, whose paths are deleted
 	frameOwed     // owedFrame as JSON
+	frameNextHops // []route.DynamicNextHop as JSON, ahead of the routes that name them
 )
 
 const streamBufferSize = 256 << 10

@@ -86,6 +86,7 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 
 	tail, err := successor.Programmer.ReadTail(s.Mirror)
 	if err == nil {
+		s.Tables.GetRIB().SetInstalledNextHops(successor.Programmer.GetDynamicNextHops().List())
 		err = s.mirrorBatches(tail.Batches)
 	}
 	for slot, cancel := range cancelCards {
