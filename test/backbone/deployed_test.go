@@ -21,7 +21,7 @@ import (
 // The death of a card is visible in every way but a wrong table, so this shows that the benchmark can fail.
 func TestDeployedBenchmarkSeesTheLossOfCards(t *testing.T) {
 	const backboneCard, neighborCard = 0, 5 // That neighbor lacks graceful restart.
-	const outage = 4 * time.Second // The routes of a card that returns at once may never be withdrawn.
+	const outage = 4 * time.Second          // The routes of a card that returns at once may never be withdrawn.
 	directory := t.TempDir()
 	command := exec.Command(testbed.BinaryPath, "bench", "switchover", "--deployed", "--json", "--kills=2", "--directory", directory,
 		"--neighbors=4", "--prefixes=3000", "--churn=500", "--flows=20", "--timeout=2m")

@@ -377,34 +377,7 @@ func TestFRRInTheAreaNoticesNoTakeover(t *testing.T) {
 	a.addSession(2, 1, true)
 	a.addSession(2, 3, true)
 	frr := a.namespaces[2]
-	frr.EnableForwarding()
-	frr.AddAddresses("lo", "10.255.0.2/32", "2001:db8:ffff::2/128")
-	frr.AddAddresses("link1", "10.0.1.1/31", "2001:db8:0:1::1/127")
-	frr.AddAddresses("link2", "10.0.2.0/31", "2001:db8:0:2::/127")
-	frr.StartZebra()
-	frr.StartFRRDaemon("bfdd", "")
-	const families = " ip router isis 1\n ipv6 router isis 1\n"
-	const link = families + " isis network point-to-point\n isis password md5 secret\n isis bfd\n"
-	frr.StartFRRDaemon("isisd", "interface lo\n"+families+" isis passive\ninterface link1\n"+link+"interface link2\n"+link+`router isis 1
- is-type level-2-only
- lsp-gen-interval 1
- domain-password md5 secret authenticate snp validate
- net 49.0001.0000.0000.0002.00
-`)
-	frr.StartFRRDaemon("bgpd", `router bgp 64500
- bgp router-id 10.255.0.2
- neighbor clients peer-group
- neighbor clients remote-as 64500
- neighbor clients update-source 10.255.0.2
- neighbor clients password secret
- neighbor 10.255.0.1 peer-group clients
- neighbor 10.255.0.3 peer-group clients
- address-family ipv4 unicast
-  neighbor clients route-reflector-client
- address-family ipv6 unicast
-  neighbor clients activate
-  neighbor clients route-reflector-client
-`)
+	a.startFRR(2, map[int]int{1: 1, 2: 0}, 1, 3)
 	a.start(1, 3)
 	waitForBFD := func() {
 		testbed.WaitForResult(a.routers[1], "BFD with FRR's link-local address is Up", func(sessions []api.BFDSession) bool {
@@ -416,18 +389,7 @@ func TestFRRInTheAreaNoticesNoTakeover(t *testing.T) {
 	}
 	waitForBFD()
 	flows := a.startFlows()
-	observeFRR := func() (lines []string) {
-		for _, command := range []string{"show isis neighbor detail", "show bgp neighbors"} {
-			output, err := frr.RunFRRCommand(command)
-			testbed.RequireNoError(t, err)
-			for line := range strings.Lines(output) {
-				if strings.Contains(line, "Adjacency flaps") || strings.Contains(line, "Connections established") {
-					lines = append(lines, strings.Split(line, ",")[0])
-				}
-			}
-		}
-		return append(lines, a.observeIGP()...)
-	}
+	observeFRR := func() []string { return append(observeFRRSessions(frr), a.observeIGP()...) }
 	before := observeFRR()
 	a.routers[1].WaitForTakeover(a.routers[1].SignalActive(syscall.SIGKILL))
 	a.routers[1].WaitUntilReady()

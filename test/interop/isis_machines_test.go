@@ -124,28 +124,6 @@ func (d isisDaemon) getVersions() (versions []string) {
 	return versions
 }
 
-// captureISIS records the PDUs on device. check requires that tshark decodes all types of them from system 1 without errors.
-func captureISIS(n *testbed.Namespace, device string) (check func()) {
-	path := n.GetPath(device + ".pcap")
-	n.Start(device+".log", "dumpcap", "-q", "-i", device, "-w", path)
-	testbed.WaitUntil(n.T, "the capture starts", func() bool { return strings.Contains(n.Run("cat", n.GetPath(device+".log")), "File: ") })
-	return func() {
-		decode := func(filter string) string {
-			output, _ := n.TryRun("tshark", "-r", path, "-Y", filter) // The last frame can be incomplete.
-			return output
-		}
-		for _, filter := range []string{
-			"isis.hello.source_id == 0000.0000.0001", "isis.csnp.source_id == 0000.0000.0001", "isis.psnp.source_id == 0000.0000.0001",
-			"isis.lsp.lsp_id == 0000.0000.0001.00-00 && isis.lsp.checksum.status == 1 && isis.lsp.hostname",
-		} {
-			testbed.WaitUntil(n.T, "tshark finds "+filter, func() bool { return decode(filter) != "" })
-		}
-		if output := decode("isis && (_ws.malformed || _ws.expert.severity >= warning)"); output != "" {
-			n.T.Errorf("tshark reports errors:\n%s", output)
-		}
-	}
-}
-
 // Two FRR routers reach each other only through the machines, over a standard and a jumbo link.
 func TestISISMachinesBetweenTwoFRRRouters(t *testing.T) {
 	t.Parallel()
@@ -160,7 +138,7 @@ func TestISISMachinesBetweenTwoFRRRouters(t *testing.T) {
 		n.Run("ip", "link", "set", device, "mtu", mtu)
 		n.AddAddresses(device, fmt.Sprintf("10.0.%d.2/30", index))
 		if index == 0 {
-			checkCapture = captureISIS(middle, device)
+			checkCapture = middle.CaptureISIS(device, 1)
 		}
 		r.addDevice(middle, device, netip.AddrFrom4([4]byte{10, 0, byte(index), 1}), netip.MustParseAddr("fe80::1"))
 		daemons = append(daemons, startISISDaemon(n, index+2, "", device))
