@@ -13,7 +13,6 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/config"
-	"nsfr/internal/platform/yamlfile"
 )
 
 var completeYAMLFiles = cobra.FixedCompletions([]string{"yaml", "yml"}, cobra.ShellCompDirectiveFilterFileExt)
@@ -136,7 +135,7 @@ func addMergeFlag(command *cobra.Command) *bool {
 // submitFile passes the text of a config file to submit, and leaves its validation
 // to the router. It parses only an invalid text, for an error that names the file.
 func submitFile[Result any](path string, isMerge bool, submit func(text string) (Result, error)) (result Result, err error) {
-	text, err := yamlfile.ReadFile(path)
+	text, err := config.ReadFile(path)
 	if err != nil {
 		return result, err
 	}
@@ -147,7 +146,7 @@ func submitFile[Result any](path string, isMerge bool, submit func(text string) 
 	if detail, isInChange := strings.CutPrefix(fmt.Sprint(err), api.ChangeName+":"); isInChange && isMerge {
 		err = api.Errorf(api.ErrInvalid, "%s:%s", path, detail)
 	} else if errors.Is(err, api.ErrInvalid) && !isMerge {
-		_, parseError := config.Parse(path, text)
+		_, _, parseError := config.Load(path)
 		err = cmp.Or(parseError, err)
 	}
 	return result, err

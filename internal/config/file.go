@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -26,10 +27,30 @@ func Parse(name string, text []byte) (*Router, error) {
 // ParseCommitted is Parse for a config that this or an earlier release has
 // accepted. It leaves the errors that only concern a new one to Router.CheckNew.
 func ParseCommitted(name string, text []byte) (*Router, error) {
-	router := new(Router)
-	document, err := yamlfile.DecodeLeniently(name, text, router)
+	if abridged := abridgeText(text); abridged != nil {
+		if router, err := abridged.parse(name); err == nil && router.refusals == nil {
+			return router, nil
+		}
+	}
+	return (&abridgedText{text: text}).parse(name)
+}
+
+func (a *abridgedText) parse(name string) (*Router, error) {
+	document, err := yamlfile.Parse(name, a.text)
 	if err != nil {
 		return nil, err
+	}
+	return decodeRouter(document, a)
+}
+
+// decodeRouter takes a document with the markers of abridged.
+func decodeRouter(document *yamlfile.Document, abridged *abridgedText) (*Router, error) {
+	router := new(Router)
+	if err := document.DecodeNode(document.Root, nil, router); err != nil {
+		return nil, err
+	}
+	if len(abridged.runs) > 0 {
+		abridged.expandLists(router.PrefixLists)
 	}
 	if err := router.complete(document); err != nil {
 		return nil, document.Locate(err)
@@ -38,13 +59,16 @@ func ParseCommitted(name string, text []byte) (*Router, error) {
 	return router, nil
 }
 
-// Load parses the file at path. It also returns the file's text.
+// Load parses the file at path. It also returns the result of ReadFile.
 func Load(path string) (*Router, []byte, error) {
-	text, err := yamlfile.ReadFile(path)
+	text, err := ReadFile(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	router, err := Parse(path, text)
+	if err != nil && yamlfile.CheckEntryCount(path, text) == nil {
+		err = cmp.Or(locateErrors(path), err)
+	}
 	return router, text, err
 }
 
@@ -70,6 +94,9 @@ func LoadStateDirectory(configPath string) (directory string, isNamed bool, err 
 	text, err := yamlfile.ReadFile(configPath)
 	if err != nil {
 		return "", false, err
+	}
+	if abridged := abridgeText(text); abridged != nil {
+		text = abridged.text
 	}
 	document, err := yamlfile.Parse(configPath, text)
 	if err != nil {

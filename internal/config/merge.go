@@ -19,5 +19,7 @@ var mergeKeys = map[reflect.Type]string{
 // Merge returns the text of the committed config with the settings of change, as in yamlfile.Merge.
 // It does not validate the result. Errors call the change name.
 func Merge(committed []byte, name string, change []byte) ([]byte, error) {
-	return yamlfile.Merge(committed, name, change, reflect.TypeFor[Router](), mergeKeys)
+	return rewriteText(committed, func(committed []byte) ([]byte, error) {
+		return yamlfile.Merge(committed, name, change, reflect.TypeFor[Router](), mergeKeys)
+	})
 }

@@ -27,6 +27,11 @@ func Redact(text []byte) ([]byte, error) {
 	if !hasKey && !bytes.ContainsRune(text, '\\') {
 		return text, nil
 	}
+	return rewriteText(text, func(text []byte) ([]byte, error) { return redactText(text, hasKey) })
+}
+
+// redactText takes whether the text spells the key of a password.
+func redactText(text []byte, hasKey bool) ([]byte, error) {
 	document, err := yamlfile.Parse("config", text)
 	if err != nil {
 		return nil, err
@@ -119,6 +124,10 @@ func RestoreSecrets(name string, text []byte, current *Router) ([]byte, error) {
 	if !bytes.Contains(text, []byte(Redacted)) && !bytes.ContainsRune(text, '\\') {
 		return text, nil
 	}
+	return rewriteText(text, func(text []byte) ([]byte, error) { return restorePasswords(name, text, current) })
+}
+
+func restorePasswords(name string, text []byte, current *Router) ([]byte, error) {
 	var candidate Router
 	document, err := yamlfile.Decode(name, text, &candidate)
 	if err != nil {

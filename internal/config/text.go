@@ -22,13 +22,15 @@ func isBuiltInPolicy(name string) bool {
 }
 
 // String returns a form such as "10.0.0.0/8 ge 16 le 24".
-func (r PrefixRange) String() string {
-	text := r.Prefix.String()
+func (r PrefixRange) String() string { return string(r.appendText(nil)) }
+
+func (r PrefixRange) appendText(text []byte) []byte {
+	text = r.Prefix.AppendTo(text)
 	if int(r.MinLength) != r.Prefix.Bits() {
-		text += " ge " + strconv.Itoa(int(r.MinLength))
+		text = strconv.AppendUint(append(text, " ge "...), uint64(r.MinLength), 10)
 	}
 	if int(r.MaxLength) != r.Prefix.Bits() {
-		text += " le " + strconv.Itoa(int(r.MaxLength))
+		text = strconv.AppendUint(append(text, " le "...), uint64(r.MaxLength), 10)
 	}
 	return text
 }

@@ -17,6 +17,7 @@ import (
 	"os"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
@@ -37,6 +38,7 @@ type Document struct {
 	// EmptyFields lists the fields that are present, but equal to omitted ones.
 	// It excludes booleans and pointers.
 	EmptyFields []EmptyField
+	textSize    int
 }
 
 // EmptyField is an element of Document.EmptyFields.
@@ -95,11 +97,16 @@ func DecodeLeniently(name string, text []byte, target any) (*Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	decoder := decoder{document: document, remainingNodeCount: len(text) + maximumAliasedNodeCount}
-	if err := decoder.decode(document.Root, reflect.ValueOf(target).Elem()); err != nil {
-		return nil, document.Locate(err)
+	if err := document.DecodeNode(document.Root, nil, target); err != nil {
+		return nil, err
 	}
 	return document, nil
+}
+
+// DecodeNode decodes node, which is at path in the document, into the pointer target. It is as lenient as DecodeLeniently.
+func (d *Document) DecodeNode(node *yaml.Node, path Path, target any) error {
+	decoder := decoder{document: d, path: slices.Clip(path), remainingNodeCount: d.textSize + maximumAliasedNodeCount}
+	return d.Locate(decoder.decode(node, reflect.ValueOf(target).Elem()))
 }
 
 // Parse checks the syntax of text, which must hold exactly one YAML document.
@@ -111,7 +118,7 @@ func Parse(name string, text []byte) (*Document, error) {
 	if err != nil {
 		return nil, err
 	}
-	document := &Document{Name: name}
+	document := &Document{Name: name, textSize: len(text)}
 	for {
 		var node yaml.Node
 		switch err := loader.Load(&node); {
