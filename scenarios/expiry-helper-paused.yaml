@@ -2,6 +2,7 @@ description: >-
   The active processor of a helper is paused 0.2 s before the deadline of a dead router. Its successor
   withdraws the stale routes within 2 s of that deadline, of which the lease takes 0.8 s.
 seed: 48
+silence_timeout: 1s
 topology_file: topologies/partial-chain.yaml
 steps:
   - {save: card.ipv4_prefix_count, target: 'west,middle/cards', as: before}

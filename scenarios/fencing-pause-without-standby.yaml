@@ -2,6 +2,7 @@ description: >-
   A short pause changes nothing. After a pause beyond the heartbeat timeout the only
   processor needs a new epoch and a recovery.
 seed: 1
+silence_timeout: 1s
 topology_file: topologies/chassis.yaml
 config_writers: {count: 3, target: subject, interval: 50ms}
 steps:

@@ -2,6 +2,7 @@ description: >-
   The active processor is paused or isolated for about the heartbeat timeout, so that no, some or all
   cards time out. Each case is hitless, with or without a takeover.
 seed: 47
+silence_timeout: 1s
 topology_file: topologies/partial-chain.yaml
 steps:
   - {churn: 500}

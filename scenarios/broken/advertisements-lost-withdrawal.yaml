@@ -2,6 +2,7 @@ description: >-
   A router that does not send the withdrawals that were in flight at a takeover leaves withdrawn routes
   at its neighbors. The active processor is paused, so that the withdrawals wait for the successor.
 seed: 43
+silence_timeout: 1s
 nonstop_routing: true
 topology:
   grace_period: 30s

@@ -162,11 +162,12 @@ func (i *injection) recordProcessLoss(process Process, effect record.Fault) {
 	if isOutage {
 		router.controlOutageEnds = append(router.controlOutageEnds, recordEnd)
 	}
+	hasBeats := redundancy.SilenceTimeoutSeconds > 0 && redundancy.SilenceTimeoutSeconds < consensus.HeartbeatTimeout.Seconds()
 	i.effectEnds = append(i.effectEnds, func() {
 		router.mutex.Lock()
 		defer router.mutex.Unlock()
 		router.processorLossCounts[process]--
-		isShortPause := i.Kind == "pause" && time.Since(startTime) < consensus.HeartbeatTimeout-consensus.HeartbeatInterval
+		isShortPause := i.Kind == "pause" && !hasBeats && time.Since(startTime) < consensus.HeartbeatTimeout-consensus.HeartbeatInterval
 		if last := router.lastRedundancy.Load(); process == Process(last.Slot) && !isShortPause {
 			router.outdatedRedundancy = last
 		}

@@ -111,7 +111,8 @@ func (s *Scenario) loadTopology(directory string) (err error) {
 		}
 	}
 	s.Topology.NonstopRouting = cmp.Or(s.NonstopRouting, s.Topology.NonstopRouting)
-	s.TopologyFile, s.Carrier, s.Backbone, s.NonstopRouting = "", nil, nil, nil
+	s.Topology.SilenceTimeout = cmp.Or(s.SilenceTimeout, s.Topology.SilenceTimeout)
+	s.TopologyFile, s.Carrier, s.Backbone, s.NonstopRouting, s.SilenceTimeout = "", nil, nil, nil, 0
 	return s.Topology.ResolvePaths(directory)
 }
 

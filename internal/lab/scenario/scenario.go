@@ -29,6 +29,8 @@ type Scenario struct {
 
 	// NonstopRouting, if set, is the only recovery mode in which the scenario runs.
 	NonstopRouting *bool `yaml:"nonstop_routing,omitempty"`
+	// SilenceTimeout, if set, replaces that of the topology.
+	SilenceTimeout time.Duration `yaml:"silence_timeout,omitempty"`
 
 	// RouterCPUCount, unless 0, restricts the routers to that many CPUs. The
 	// emulators get the others, if there are any.

@@ -16,6 +16,8 @@ type File struct {
 	GracePeriod     time.Duration `yaml:"grace_period,omitempty"`
 	GracefulRestart *bool         `yaml:"graceful_restart,omitempty"`
 	NonstopRouting  *bool         `yaml:"nonstop_routing,omitempty"`
+	// SilenceTimeout applies to every router.
+	SilenceTimeout time.Duration `yaml:"silence_timeout,omitempty"`
 	// AlwaysCompareMED applies to every router.
 	AlwaysCompareMED bool `yaml:"always_compare_med,omitempty"`
 	// MachineLinkMbps paces BGP on each link between two machines.

@@ -56,6 +56,7 @@ func newRouterBuilder(topology *Topology, spec *RouterSpec, allocator *allocator
 				GracefulRestart:    cmp.Or(spec.GracefulRestart, file.GracefulRestart),
 				NonstopRouting:     cmp.Or(spec.NonstopRouting, file.NonstopRouting),
 				GracePeriod:        topology.GracePeriod,
+				SilenceTimeout:     file.SilenceTimeout,
 			},
 			PrefixLists: file.PrefixLists,
 			Policies:    file.Policies,

@@ -40,6 +40,8 @@ type settings struct {
 	IsNonstop       bool
 	HasStaticRoutes bool
 	Neighbors       [64]neighborSettings
+	// UsesHeartbeatTimeout keeps a stopped processor active for the whole heartbeat timeout, as in a router that is not ready.
+	UsesHeartbeatTimeout bool
 }
 
 // isStaticPrefix reports whether HasStaticRoutes adds an originated discard route for the prefix.
@@ -129,6 +131,9 @@ func (r *router) renderConfig(current settings) string {
 			"tagged":    []fields{{"set": fields{"add_communities": []string{"64500:1"}}, "action": "accept"}},
 			"filtered":  []fields{{"match": fields{"prefix_list": "filtered"}, "action": "reject"}, {"action": "accept"}},
 		},
+	}
+	if current.UsesHeartbeatTimeout {
+		config["bgp"].(fields)["silence_timeout"] = "1s"
 	}
 	for prefixIndex := range min(len(r.plans), 20000) {
 		if current.HasStaticRoutes && isStaticPrefix(prefixIndex) {

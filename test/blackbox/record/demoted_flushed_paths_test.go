@@ -19,6 +19,7 @@ func runInterruptedReset(t *testing.T, resetsSession bool) {
 		return
 	}
 	r := newRouter(t, true, 30*time.Second, 2000)
+	r.initialSettings.UsesHeartbeatTimeout = true
 	receiver, removed, feed := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
 	removed.addStableRoutes(0, 1000, 1)
 	feed.addStableRoutes(1000, 1000, 1)
@@ -65,6 +66,7 @@ func runInterruptedLimitReset(t *testing.T, maximumPrefixes int) {
 		return
 	}
 	r := newRouter(t, true, 30*time.Second, 2000)
+	r.initialSettings.UsesHeartbeatTimeout = true
 	receiver, removed, feed := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
 	removed.addStableRoutes(0, 1000, 1)
 	feed.addStableRoutes(1000, 1000, 1)

@@ -24,6 +24,7 @@ func runHardReset(t *testing.T, isNonstop bool, injectFault func(*router)) {
 		return
 	}
 	r := newRouter(t, isNonstop, 120*time.Second, 1010)
+	r.initialSettings.UsesHeartbeatTimeout = true
 	best, alternative, receiver := r.addSpeaker(speakerOptions{}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
 	best.addStableRoutes(0, 1000, 1)
 	alternative.addStableRoutes(0, 1001, 3)

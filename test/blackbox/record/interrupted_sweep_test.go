@@ -17,6 +17,7 @@ func runPauseDuringSweep(t *testing.T, delayAfterDeadline time.Duration) {
 	}
 	prefixCount := getIntegerVariable("RECORD_PREFIXES", 1_000_000)
 	r := newRouter(t, true, 120*time.Second, prefixCount+1)
+	r.initialSettings.UsesHeartbeatTimeout = true
 	r.minRequestTimeout = time.Second
 	expiring, alternative := r.addSpeaker(speakerOptions{restartSeconds: 3}), r.addSpeaker(speakerOptions{card: 1})
 	receiver := r.addSpeaker(speakerOptions{card: 2, noGracefulRestart: true})

@@ -52,6 +52,7 @@ func runPause(t *testing.T, delayAfterTimeout time.Duration) {
 		return
 	}
 	r := newRouter(t, true, 120*time.Second, 8000)
+	r.initialSettings.UsesHeartbeatTimeout = true
 	for card := range cardCount {
 		r.addSpeaker(speakerOptions{card: card, noGracefulRestart: true}).addStableRoutes(1000*card, 1000, 1)
 	}

@@ -32,6 +32,7 @@ func TestTimeLimits(t *testing.T) {
 		return
 	}
 	r := newRouter(t, getIntegerVariable("RECORD_NONSTOP", 1) == 1, 10*time.Second, 2000)
+	r.initialSettings.UsesHeartbeatTimeout = true
 	best, alternative, receiver := r.addSpeaker(speakerOptions{card: 0, hasBFD: true}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
 	best.addStableRoutes(0, 1000, 1)
 	alternative.addStableRoutes(0, 500, 2)

@@ -14,6 +14,7 @@ func runRetainedPaths(t *testing.T, injectFaults func(r *router, restarting *spe
 		return
 	}
 	r := newRouter(t, true, 120*time.Second, 2000)
+	r.initialSettings.UsesHeartbeatTimeout = true
 	restarting, other, receiver := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
 	restarting.addStableRoutes(0, 1000, 1)
 	restarting.addStableRoutes(1000, 1000, 5)

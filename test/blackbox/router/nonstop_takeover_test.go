@@ -82,6 +82,9 @@ func (r *router) measureCardLogSize() (byteCount int64) {
 func runPauses(t *testing.T, extraDuration time.Duration) {
 	const pauseCount = 20
 	r, m := startSmallRouter(t)
+	r.useHeartbeatTimeout()
+	r.commitConfig()
+	r.waitUntilReady()
 	for range pauseCount {
 		time.Sleep(300 * time.Millisecond)
 		previous, closeCount, withdrawalCount := r.getRedundancy(), m.countClosedSessions(), m.countStableWithdrawals()

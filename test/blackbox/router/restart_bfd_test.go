@@ -13,6 +13,7 @@ import (
 // The active processor is paused for pauseDuration from 20 ms before the crash.
 func runNeighborCrashScenario(t *testing.T, pauseDuration time.Duration, stopsBFD bool) {
 	r := newRouter(t)
+	r.useHeartbeatTimeout()
 	source, observer := r.addSpeaker(64501, speakerOptions{noBFDCBit: true}), r.addSpeaker(64502, speakerOptions{})
 	bfd := source.addBFDPeer(50 * time.Millisecond)
 	bfd.setMultiplier(3)

@@ -15,6 +15,7 @@ import (
 func runResentRoutesScenario(t *testing.T, faultLeadTime time.Duration, injectFault func(r *router, activeName string, source *speaker)) {
 	const gracePeriod = 8 * time.Second
 	r := newRouter(t)
+	r.useHeartbeatTimeout()
 	r.setGracePeriod(gracePeriod)
 	source, observer := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})
 	resent, omitted := generatePrefixes(0, 1000), generatePrefixes(1000, 100)

@@ -50,6 +50,7 @@ func TestExpiryInTakeoverKeepsSuccessorControl(t *testing.T) {
 func checkCloseInTakeover(t *testing.T, closesConnections bool) {
 	const helperCount = 20
 	r := newSerialRouter(t)
+	r.useHeartbeatTimeout()
 	for index := range getIntegerSetting("NEIGHBOR_COUNT", 400) {
 		r.addSpeaker(uint32(64501+index), speakerOptions{isHelperOnly: true}).announcePrefixes(generatePrefixes(index, 1)...)
 	}

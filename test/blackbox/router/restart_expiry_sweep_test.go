@@ -28,6 +28,7 @@ func TestRandomFaultNearDeadline(t *testing.T) {
 			offset := time.Duration((random.Float64() - 0.7) * float64([]time.Duration{30 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second}[random.IntN(3)]))
 			isAlternativeSlow, isAlternativeRestarting := random.IntN(2) == 0, random.IntN(3) == 0
 			r := newRouter(t)
+			r.useHeartbeatTimeout()
 			r.setGracePeriod(60 * time.Second)
 			r.setNonstopRouting(hasNonstopRouting)
 			source := r.addSpeaker(64501, speakerOptions{restartTime: restartTime})

@@ -28,6 +28,7 @@ func runPauseScenario(t *testing.T, resumeDelay time.Duration) {
 		for _, hasNonstopRouting := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s,nonstop=%t", kind, hasNonstopRouting), func(t *testing.T) {
 				r := newRouter(t)
+				r.useHeartbeatTimeout()
 				r.setCardCount(8)
 				r.setNonstopRouting(hasNonstopRouting)
 				prefixes := generatePrefixes(0, 8)

@@ -77,6 +77,7 @@ func TestRandomPauseNearLeaseTimeout(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r, random := newRouter(t), rand.New(rand.NewPCG(uint64(seed), 2))
 			r.setCardCount(8)
+			r.useHeartbeatTimeout()
 			r.setNonstopRouting(seed%2 == 0)
 			prefixes := generatePrefixes(0, 8)
 			for index, prefix := range prefixes {

@@ -14,6 +14,7 @@ import (
 // UPDATEs and a Hard Reset, and closes its connection if isClosed is set.
 func checkUnreadHardReset(t *testing.T, updateCount int, isClosed bool) {
 	r := newRouter(t)
+	r.useHeartbeatTimeout()
 	r.setGracePeriod(120 * time.Second)
 	source, prefixes := r.addSpeaker(64501, speakerOptions{}), generatePrefixes(0, 10)
 	source.announcePrefixes(prefixes...)

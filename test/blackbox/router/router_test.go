@@ -132,6 +132,9 @@ func (r *router) setNonstopRouting(isEnabled bool) {
 	r.config["bgp"].(fields)["nonstop_routing"] = isEnabled
 }
 
+// useHeartbeatTimeout keeps a stopped processor active for the whole heartbeat timeout, as in a router that is not ready.
+func (r *router) useHeartbeatTimeout() { r.config["bgp"].(fields)["silence_timeout"] = "1s" }
+
 func (r *router) setCardCount(count int) {
 	r.cardCount, r.config["chassis"].(fields)["card_count"] = count, count
 }
