@@ -14,7 +14,7 @@ import (
 // This file connects package liveness to the suspicions of package consensus.
 const (
 	// realTimeSilenceTimeout and ordinarySilenceTimeout are the defaults with and without real-time priority.
-	realTimeSilenceTimeout, ordinarySilenceTimeout = consensus.HeartbeatTimeout, consensus.HeartbeatTimeout
+	realTimeSilenceTimeout, ordinarySilenceTimeout = 30 * time.Millisecond, 200 * time.Millisecond
 	// Each needless takeover multiplies the silence timeout by backoffFactor for backoffDuration.
 	backoffFactor, backoffDuration = 4, 10 * time.Minute
 	// proberStartDelay keeps the handshakes of a new processor away from its election or its copy of the tables.
