@@ -93,5 +93,12 @@ func TestBeatsFollowTheSilenceTimeout(t *testing.T) {
 		testutil.WaitUntil(t, "a beat arrives", waitForBeat)
 	}
 	responder.SetBeat(0)
-	testutil.WaitUntil(t, "three beats in a row are missing", func() bool { return !waitForBeat() && !waitForBeat() && !waitForBeat() })
+	missingCount := 0
+	testutil.WaitUntil(t, "three beats in a row are missing", func() bool {
+		missingCount++
+		if waitForBeat() {
+			missingCount = 0
+		}
+		return missingCount == 3
+	})
 }
