@@ -58,7 +58,7 @@ type Handler interface {
 
 // GetAddress returns the endpoint on which member serves the API.
 func GetAddress(chassis config.Chassis, member fabric.Member) netip.AddrPort {
-	return netip.AddrPortFrom(chassis.API.Addr(), chassis.API.Port()+uint16(member))
+	return chassis.GetProcessEndpoint(chassis.API, int(member))
 }
 
 // Serve answers requests until ctx ends, and then returns nil.
@@ -77,7 +77,7 @@ func serveListener(ctx context.Context, listener net.Listener, options ServerOpt
 		return err
 	}
 	listener = &limitedListener{Listener: listener}
-	if options.Chassis.API.Addr().IsLoopback() {
+	if GetAddress(options.Chassis, options.Member).Addr().IsLoopback() {
 		listener = optionalTLSListener{listener, tlsConfig}
 	} else {
 		listener = tls.NewListener(listener, tlsConfig)

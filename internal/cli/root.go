@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(addUsageHint)
 	addSection(root, "Run a router:",
 		newRouterCommand(),
+		newCredentialsCommand(),
 		newProcessorCommand(),
 		newLinecardCommand(),
 	)

@@ -18,7 +18,7 @@ import (
 )
 
 func newRouterCommand() *cobra.Command {
-	var configPath string
+	var configPath, machineName string
 	var logToStderr bool
 	command := &cobra.Command{
 		Use:   "router --config FILE",
@@ -30,9 +30,12 @@ func newRouterCommand() *cobra.Command {
 	}
 	command.Flags().StringVarP(&configPath, "config", "c", getDefaultConfigPath(), "config `FILE`")
 	command.Flags().BoolVar(&logToStderr, "log-to-stderr", false, "send the logs of all processes to standard error, not to their log files")
+	command.Flags().StringVar(&machineName, "machine", "",
+		"`NAME` of this machine in chassis.machines (default: the one whose address it has)")
 	level := addLogLevelFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options := supervisor.Options{ExtraArguments: []string{"--log-level", level.String()}}
+		options.MachineName, options.CredentialsPath = machineName, getCredentialsPath(configPath)
 		if logToStderr {
 			options.SharedLog = os.Stderr
 		}

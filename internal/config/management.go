@@ -112,8 +112,12 @@ func (v *validator) checkListenAddress(field path, listen netip.AddrPort) {
 	chassis := &v.router.Chassis
 	v.require(!listen.Addr().IsMulticast(), field, "%s is a multicast address", listen.Addr())
 	for index, first := range []netip.AddrPort{chassis.API, chassis.Fabric} {
+		count := processorCount + chassis.CardCount
+		if chassis.HasMachines() {
+			first, count = netip.AddrPortFrom(chassis.Machines.Cards, first.Port()), count+1 // The gateway runs beside the cards.
+		}
 		sharesAddress := listen.Addr().Unmap() == first.Addr() || listen.Addr().IsUnspecified() || first.Addr().IsUnspecified()
-		offset, count := int(listen.Port())-int(first.Port()), processorCount+chassis.CardCount
+		offset := int(listen.Port()) - int(first.Port())
 		v.require(!sharesAddress || offset < 0 || offset >= count, field,
 			"%s overlaps the %d ports of chassis.%s from %s", listen, count, []string{"api", "fabric"}[index], first)
 	}

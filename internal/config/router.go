@@ -53,6 +53,8 @@ type Chassis struct {
 	FabricPaths []FabricPath `yaml:"fabric_paths,omitempty"`
 	// API is the HTTP endpoint of processor 0, numbered like Fabric.
 	API netip.AddrPort `yaml:"api,omitempty"`
+	// Machines, if set, replaces the addresses of Fabric and API.
+	Machines Machines `json:",omitzero" yaml:"machines,omitempty"`
 }
 
 // FabricPath makes process From send its fabric traffic for process To to Via.

@@ -147,14 +147,11 @@ func (v *validator) checkChassis(chassis *Chassis) {
 		"%d is not from 1 to %d", chassis.CardCount, MaximumCardCount) {
 		return
 	}
-	processCount := processorCount + chassis.CardCount
-	v.checkEndpointRange(field.With("fabric"), chassis.Fabric, processCount)
-	v.checkEndpointRange(field.With("api"), chassis.API, processCount)
-	v.require(!chassis.Fabric.Addr().IsUnspecified(), field.With("fabric"), "%s is not an address that a process can dial", chassis.Fabric.Addr())
-	distance := int(chassis.Fabric.Port()) - int(chassis.API.Port())
-	sharesAddress := chassis.Fabric.Addr() == chassis.API.Addr() || chassis.API.Addr().IsUnspecified()
-	v.require(!sharesAddress || max(distance, -distance) >= processCount, field.With("api"),
-		"the %d ports from %s overlap those of the fabric at %s", processCount, chassis.API, chassis.Fabric)
+	if chassis.HasMachines() {
+		v.checkMachines(chassis)
+	} else {
+		v.checkChassisEndpoints(field, chassis)
+	}
 
 	processNames := map[string]bool{"processor-0": true, "processor-1": true}
 	for slot := range chassis.CardCount {
@@ -167,6 +164,18 @@ func (v *validator) checkChassis(chassis *Chassis) {
 		}
 		v.checkEndpoint(field.With("via"), fabricPath.Via)
 	}
+}
+
+func (v *validator) checkChassisEndpoints(field path, chassis *Chassis) {
+	processCount := processorCount + chassis.CardCount
+	v.checkEndpointRange(field.With("fabric"), chassis.Fabric, processCount)
+	v.checkEndpointRange(field.With("api"), chassis.API, processCount)
+	v.require(!chassis.Fabric.Addr().IsUnspecified(), field.With("fabric"),
+		"%s is not an address that a process can dial", chassis.Fabric.Addr())
+	distance := int(chassis.Fabric.Port()) - int(chassis.API.Port())
+	sharesAddress := chassis.Fabric.Addr() == chassis.API.Addr() || chassis.API.Addr().IsUnspecified()
+	v.require(!sharesAddress || max(distance, -distance) >= processCount, field.With("api"),
+		"the %d ports from %s overlap those of the fabric at %s", processCount, chassis.API, chassis.Fabric)
 }
 
 func (v *validator) checkEndpoint(field path, endpoint netip.AddrPort) bool {

@@ -229,7 +229,7 @@ func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
 // and kills it if it sends no heartbeat although it is not waiting for a CPU. A process
 // of release 0.3.0 never sends one, so until the first, an answer of its API counts instead.
 func (c *child) monitor(ctx context.Context, process *process) {
-	defer context.AfterFunc(ctx, func() { c.terminate(process) })()
+	defer context.AfterFunc(ctx, func() { c.terminate(process, context.Cause(ctx)) })()
 	stall, count := watchdog.Stall{PID: process.pid}, c.heartbeatCount.Load()
 	initialCount := count
 	for interval := watchdog.PollInterval; !process.waitForExit(interval); {
@@ -247,9 +247,13 @@ func (c *child) monitor(ctx context.Context, process *process) {
 	}
 }
 
-func (c *child) terminate(process *process) {
-	process.signal(ShutdownSignal)
-	if !c.member.IsProcessor() {
+func (c *child) terminate(process *process, cause error) {
+	// The router outlasts the machine of a processor, so its sessions must get no Cease.
+	stopsRouter := !c.member.IsProcessor() || !c.files.Chassis.HasMachines() || errors.Is(cause, errRouterStops)
+	if stopsRouter {
+		process.signal(ShutdownSignal)
+	}
+	if !stopsRouter || !c.member.IsProcessor() {
 		process.signal(syscall.SIGTERM)
 	}
 	process.signal(syscall.SIGCONT)

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/statefile"
@@ -35,6 +36,8 @@ type historySelection struct {
 	isMigrating bool
 	// startupConfig is the text of its revision 1. selectHistory does not set it.
 	startupConfig []byte
+	// knownRecord is the highest on the other machines, if this one has lost its own.
+	knownRecord consensus.Record
 }
 
 // getMigratedHistoryID names the history that began in format version 1. It is derived,
@@ -119,6 +122,9 @@ func (s historySelection) save(options Options) error {
 
 // sharedHistory is the config history of a supervisor's children. It is safe for concurrent use.
 type sharedHistory struct {
+	// peers is nil in a router on one machine.
+	peers *peers
+
 	mutex        sync.Mutex
 	selection    historySelection
 	processCount int
@@ -138,6 +144,9 @@ func (h *sharedHistory) addProcess(reselect func(historySelection) (historySelec
 			return selection, err
 		}
 		h.selection = selection
+	}
+	if h.peers != nil {
+		h.peers.setRunningHistory(h.selection.id)
 	}
 	h.processCount++
 	h.hasStopped = false
@@ -199,8 +208,13 @@ func (c *child) waitForSimultaneousExits(ctx context.Context) {
 // A new history begins with the config file as it is now, and no process starts while that is invalid.
 func (c *child) reselectHistory(current historySelection) (historySelection, error) {
 	options, files := c.options, c.files
-	selection, err := selectHistory(options, files, inspectProcessDirectories(options.StateDirectory), false)
-	if err != nil {
+	var selection historySelection
+	var err error
+	if peers := c.history.peers; peers != nil {
+		if selection, err = peers.reselectHistory(files); err != nil {
+			return current, err
+		}
+	} else if selection, err = selectHistory(options, files, inspectProcessDirectories(options.StateDirectory), false); err != nil {
 		c.logger.Error("cannot check the config history of the disks", "error", err)
 		return current, nil
 	}
@@ -229,7 +243,7 @@ func (c *child) recordOwnVote(selection historySelection, directory processDirec
 func (c *child) getConfigHistory(selection historySelection, directory processDirectory) redundancy.ConfigHistory {
 	c.recordOwnVote(selection, directory)
 	isOwn := c.ownVote != nil && *c.ownVote == directory.vote && !directory.vote.IsZero()
-	return redundancy.ConfigHistory{ID: selection.id, IncludesUnnamedVote: isOwn}
+	return redundancy.ConfigHistory{ID: selection.id, IncludesUnnamedVote: isOwn, KnownRecord: selection.knownRecord}
 }
 
 func passConfigHistory(command *exec.Cmd, history redundancy.ConfigHistory) error {

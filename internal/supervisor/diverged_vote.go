@@ -49,6 +49,9 @@ func (c *child) compareVote(vote redundancy.Vote, writeTime time.Time, selection
 // tolerated bad disks, so excluding a vote that a boot quorum lacks loses none. A version
 // on a majority of the disks is committed, so every later one descends from it.
 func (c *child) hasDiverged(vote redundancy.Vote, selection historySelection) bool {
+	if peers := c.history.peers; peers != nil && c.member.IsProcessor() {
+		return (c.voteAtExit == nil || *c.voteAtExit != vote) && peers.hasDiverged(vote, c.directory)
+	}
 	memberCount := fabric.ProcessorCount + c.files.Chassis.CardCount
 	requiredCount := consensus.GetQuorums(memberCount).Boot
 	if c.voteAtExit != nil && *c.voteAtExit != vote {

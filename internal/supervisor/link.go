@@ -23,9 +23,13 @@ const (
 
 var errNoSupervisor = errors.New("the supervisor does not respond, so no process would be replaced")
 
-// getLinkAddress returns an abstract socket, which has the scope of the fabric's ports.
-func getLinkAddress(chassis config.Chassis) *net.UnixAddr {
-	return &net.UnixAddr{Net: "unix", Name: "@nsfr/supervisor/" + chassis.Fabric.String()}
+// getLinkAddress returns the abstract socket of the supervisor on machine, which has the scope of the fabric's ports.
+func getLinkAddress(chassis config.Chassis, machine fabric.Machine) *net.UnixAddr {
+	endpoint := chassis.Fabric
+	if chassis.HasMachines() {
+		endpoint = fabric.GetSupervisorAddress(chassis, machine)
+	}
+	return &net.UnixAddr{Net: "unix", Name: "@nsfr/supervisor/" + endpoint.String()}
 }
 
 // Link is the connection of a process to its supervisor. It is safe for concurrent use.
@@ -38,7 +42,7 @@ func Connect(chassis config.Chassis, member fabric.Member) *Link {
 	link := new(Link)
 	go func() {
 		for ; ; time.Sleep(redialDelay) {
-			if connection, err := net.DialUnix("unix", nil, getLinkAddress(chassis)); err == nil {
+			if connection, err := net.DialUnix("unix", nil, getLinkAddress(chassis, member.GetMachine())); err == nil {
 				link.sendHeartbeats(connection, member)
 			}
 		}

@@ -125,16 +125,18 @@ func getMajority(chassis config.Chassis) int {
 // selectStartupFiles returns the files of the router's first start, which are new if this
 // is that start, and its config history. A mistake in the config file must not keep an
 // existing history down, and no other text may begin a new one.
-func selectStartupFiles(options Options, directories []processDirectory) (files StartupFiles, history historySelection, err error) {
+func (m *localMachine) selectStartupFiles(
+	ctx context.Context, options Options, directories []processDirectory,
+) (files StartupFiles, history historySelection, err error) {
 	directories = excludeUsedDisks(options, directories)
 	files, isRestored, err := findStartupFiles(options, directories)
 	isNewRequested := err == nil && !isRestored && files.StartupConfig == nil
 	if errors.Is(err, fs.ErrNotExist) && options.ConfigError == nil {
 		files = StartupFiles{Chassis: options.Chassis}
-		files.Credentials, err = fabric.GenerateCredentials()
+		files.Credentials, err = getFirstCredentials(options)
 	}
 	if err == nil {
-		history, err = selectHistory(options, files, directories, isNewRequested)
+		history, err = m.selectHistory(ctx, options, files, directories, isNewRequested)
 	}
 	if err != nil {
 		return files, history, errors.Join(options.ConfigError, err)

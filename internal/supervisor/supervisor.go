@@ -10,6 +10,9 @@
 // pid file and sends heartbeats to the supervisor (link.go), and a new supervisor
 // adopts the processes that it finds either way. One goroutine owns each process,
 // and only that goroutine waits for its disk (disk_probe.go).
+//
+// A router with config.Machines has three supervisors, each for the processes of its machine (machine.go). They
+// exchange reports (peers.go), and start nothing until those determine the config history (agreement.go).
 package supervisor
 
 import (
@@ -39,6 +42,8 @@ type Options struct {
 	// ExtraArguments are appended to the command line of each process.
 	ExtraArguments []string
 	StateDirectory string
+	// MachineName, which may be empty, and CredentialsPath apply to a router with config.Machines (machine.go).
+	MachineName, CredentialsPath string
 	// Chassis and StartupConfig come from the config file, unless ConfigError is set.
 	// A router that has started before needs neither.
 	Chassis       config.Chassis
@@ -65,11 +70,16 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer unlock()
 	directories := inspectProcessDirectories(options.StateDirectory)
-	files, selection, err := selectStartupFiles(options, directories)
-	if err != nil {
+	var machine localMachine
+	defer machine.close()
+	files, selection, err := machine.selectStartupFiles(ctx, options, directories)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	listener, err := claimEndpoints(files.Chassis, directories)
+	directories = filterLocalDirectories(files.Chassis, machine.self, directories)
+	listener, err := claimEndpoints(files.Chassis, machine.self, directories)
 	if err != nil {
 		return err
 	}
@@ -83,7 +93,7 @@ func Run(ctx context.Context, options Options) error {
 	} else if err != nil {
 		options.Logger.Warn("cannot restore the files of the state directory: the router uses the processes' copies", "error", err)
 	}
-	options.Logger.Info("router starting", "state_directory", options.StateDirectory, "api", files.Chassis.API)
+	options.Logger.Info("router starting", "state_directory", options.StateDirectory, "api", api.GetAddress(files.Chassis, 0))
 	client, err := api.NewClient(files.Chassis, files.Credentials)
 	if err != nil {
 		return err
@@ -95,7 +105,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	var children []*child
 	selection.startupConfig = files.StartupConfig
-	history := &sharedHistory{selection: selection}
+	history := &sharedHistory{selection: selection, peers: machine.peers}
 	for member := range fabric.CardMember(files.Chassis.CardCount) {
 		children = append(children, newChild(options, files, member))
 		children[member].history = history
@@ -111,8 +121,10 @@ func Run(ctx context.Context, options Options) error {
 	go serveLinks(listener, children)
 	go restoreLostFiles(ctx, options, files, history)
 	gatewayOptions := api.ServerOptions{Credentials: files.Credentials, Logger: options.Logger, StateDirectory: options.StateDirectory}
-	go gateway.Run(ctx, gatewayOptions, client)
-	superviseChildren(ctx, children)
+	if machine.self == fabric.CardMachine {
+		go gateway.Run(ctx, gatewayOptions, client)
+	}
+	machine.superviseChildren(ctx, children)
 	crashreport.RecordExit(nil)
 	options.Logger.Info("router stopped")
 	return nil
@@ -151,22 +163,25 @@ func waitWithTimeout(group *sync.WaitGroup, timeout time.Duration) {
 // claimEndpoints returns the listener for links, which excludes every other supervisor
 // with the same fabric, also one that runs a copy of the state directory. It fails at
 // once for an endpoint on which a process could never listen.
-func claimEndpoints(chassis config.Chassis, directories []processDirectory) (*net.UnixListener, error) {
-	listener, err := net.ListenUnix("unix", getLinkAddress(chassis))
+func claimEndpoints(chassis config.Chassis, machine fabric.Machine, directories []processDirectory) (*net.UnixListener, error) {
+	listener, err := net.ListenUnix("unix", getLinkAddress(chassis, machine))
 	if err != nil {
 		return nil, fmt.Errorf("chassis.fabric of processor-0: another router is running on %s: %w", chassis.Fabric, err)
 	}
 	if slices.ContainsFunc(directories, func(directory processDirectory) bool { return directory.isRunning }) {
 		return listener, nil // The endpoints are in use by the processes to adopt.
 	}
-	if err := checkEndpoints(chassis); err != nil {
+	if err := checkEndpoints(chassis, machine); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return listener, nil
 }
 
-func checkEndpoints(chassis config.Chassis) error {
+func checkEndpoints(chassis config.Chassis, machine fabric.Machine) error {
 	for member := range fabric.CardMember(chassis.CardCount) {
+		if !isLocal(chassis, machine, member) {
+			continue
+		}
 		if err := checkEndpoint(fabric.GetListenAddress(chassis, member)); err != nil {
 			return fmt.Errorf("chassis.fabric of %s: %w", member, err)
 		}

@@ -7,6 +7,9 @@ type learningState struct {
 	round Round
 }
 
+// LearnRecord merges the record of another process, as a message from it would. It precedes the first Advance.
+func (m *Machine) LearnRecord(record Record) { m.record = m.record.Merge(record) }
+
 // advanceLearning ends the learning role once the record covers everything that
 // this process may have promised before it lost its disk. Receive merges the
 // records, so what remains is to count the processes that have contributed.

@@ -61,7 +61,8 @@ func TestSimulatedSilenceNeedsAMajority(t *testing.T) {
 		if hasTakenOver := c.decided.Epoch.Holder() == standby.member; hasTakenOver != expectsTakeover {
 			c.ReportViolation("the epoch is %s after %s, expected a takeover: %t", c.decided.Epoch, epoch, expectsTakeover)
 		}
-		if vacancy := standby.process.machine.GetLastVacancy(); expectsTakeover && (vacancy < silenceTimeout || vacancy > 3*silenceTimeout) {
+		vacancy := standby.process.machine.GetLastVacancy()
+		if expectsTakeover && (vacancy < silenceTimeout || vacancy > 3*silenceTimeout) {
 			c.ReportViolation("the vacancy is %s after a silence of %s", vacancy, silenceTimeout)
 		}
 		c.RunFor(2 * consensus.HeartbeatTimeout)

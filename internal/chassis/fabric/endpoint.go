@@ -46,13 +46,13 @@ type Endpoint struct {
 
 // GetListenAddress returns the TCP and UDP endpoint on which member listens.
 func GetListenAddress(chassis config.Chassis, member Member) netip.AddrPort {
-	return netip.AddrPortFrom(chassis.Fabric.Addr(), chassis.Fabric.Port()+uint16(member))
+	return chassis.GetProcessEndpoint(chassis.Fabric, int(member))
 }
 
 // Listen opens the listener of self and starts accepting. A connection for a
 // service that has no Handler yet is refused.
 func Listen(chassis config.Chassis, self Member, credentials Credentials) (*Endpoint, error) {
-	return openEndpoint(chassis, self, credentials, !chassis.Fabric.Addr().IsLoopback())
+	return openEndpoint(chassis, self, credentials, chassis.HasMachines() || !chassis.Fabric.Addr().IsLoopback())
 }
 
 func openEndpoint(chassis config.Chassis, self Member, credentials Credentials, usesTLS bool) (*Endpoint, error) {
@@ -60,6 +60,10 @@ func openEndpoint(chassis config.Chassis, self Member, credentials Credentials, 
 	if err != nil {
 		return nil, err
 	}
+	return listenAt(addresses, self, credentials, usesTLS)
+}
+
+func listenAt(addresses []netip.AddrPort, self Member, credentials Credentials, usesTLS bool) (_ *Endpoint, err error) {
 	endpoint := &Endpoint{self: self, token: credentials.Token, addresses: addresses, handlers: map[Service]Handler{}, spares: map[spareKey]net.Conn{}}
 	dialer, listenConfig := &net.Dialer{Control: tcp.SelectForLoopback}, net.ListenConfig{Control: tcp.SelectForLoopback}
 	endpoint.dial = func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/platform/atomicfile"
 	"nsfr/internal/platform/statefile"
 )
@@ -39,6 +40,8 @@ type ConfigHistory struct {
 	IncludesUnnamedVote bool `json:"includes_unnamed_vote"`
 	// ExcludesStoredVote is set if the stored vote has diverged from the history whose ID it has.
 	ExcludesStoredVote bool `json:"excludes_stored_vote"`
+	// KnownRecord is one that the supervisor has found on the router's other machines.
+	KnownRecord consensus.Record `json:"known_record,omitzero"`
 }
 
 // Includes reports whether vote belongs to the history.
@@ -81,11 +84,8 @@ func IsForked(id, ancestorID configstore.SnapshotID, voteTime time.Time, stateDi
 	}
 	findEntry := func(id configstore.SnapshotID) (configstore.Entry, bool) {
 		for _, directory := range stateDirectories {
-			snapshot, _ := configstore.ReadSnapshot(filepath.Join(directory, DirectoryName), id) // An unreadable one has no entries.
-			for _, entry := range snapshot.History {
-				if entry.Revision == ancestorID.Revision {
-					return entry, true
-				}
+			if entry := ReadEntry(directory, id, ancestorID.Revision); entry.Revision != 0 {
+				return entry, true
 			}
 		}
 		return configstore.Entry{}, false

@@ -94,6 +94,7 @@ func NewNode(options Options) (*Node, error) {
 	}
 	node.voteFile = voteFile
 	node.machine = consensus.New(node.endpoint.Self(), node.endpoint.MemberCount(), rand.Uint64()|1, record)
+	node.machine.LearnRecord(options.ConfigHistory.KnownRecord)
 	if node.endpoint.Self().IsProcessor() {
 		if err := node.openProcessorState(directory, record); err != nil {
 			return nil, err
