@@ -54,6 +54,7 @@ type Backend interface {
 	GetISISDatabase(ctx context.Context) (ISISDatabase, error)
 	ListISISRoutes(ctx context.Context) ([]ISISRoute, error)
 
+	ListBMPStations(ctx context.Context) ([]BMPStation, error)
 	// GetManagement returns the settings of the latest committed config that this processor has, in any role.
 	// changed is closed when it gets another config.
 	GetManagement() (settings ManagementSettings, changed <-chan struct{})

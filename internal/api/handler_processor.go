@@ -37,6 +37,8 @@ func (h *processorHandler) addRoutes(s *server) {
 	handleQuery(s, "GET /v1/bgp/neighbors/{address}", h.getNeighbor)
 	handleCommand(s, "POST /v1/bgp/neighbors/{address}/clear", h.clearNeighbor)
 
+	handleQuery(s, "GET /v1/bmp", passContext(h.backend.ListBMPStations))
+
 	handleQuery(s, "GET /v1/routes/{destination...}", h.lookupRoute)
 	handleDump(s, "GET /v1/routes", contentTypeJSONLines, h.dumpRoutes)
 	handleDump(s, "GET /v1/routes.mrt", contentTypeBinary, h.dumpMRT)

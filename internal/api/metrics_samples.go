@@ -24,6 +24,9 @@ func (h *processorHandler) collectMetrics(ctx context.Context, sink metricSink) 
 		addBGPMetrics(sink, &summary)
 	}
 	h.addRPKIMetrics(ctx, sink)
+	if stations, err := h.backend.ListBMPStations(ctx); err == nil {
+		addBMPMetrics(sink, stations)
+	}
 	sink.addFlag("scrape_complete", "Whether the active processor reported all of its state.", redundancyError == nil && summaryError == nil)
 }
 

@@ -26,6 +26,7 @@ func newShowCommand() *cobra.Command {
 		newShowRPKICommand(),
 		newShowFIBCommand(),
 		newShowBFDCommand(),
+		newShowBMPCommand(),
 		newShowCardsCommand(),
 		newShowRedundancyCommand(),
 		newShowProcessesCommand(),

@@ -16,6 +16,7 @@ import (
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/importguard"
+	"nsfr/internal/processor/monitoring"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
@@ -37,6 +38,7 @@ type active struct {
 	replication *replication.Sender
 	node        *redundancy.Node
 	takeover    *takeover
+	reporter    *monitoring.Reporter
 	igp         *igp
 	// exportHistory is nil while it is unknown, and after the recovery. processor.configMutex guards it.
 	exportHistory *exportHistory
@@ -71,6 +73,8 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		configApplied: wait.NewSignal(), igpInputChanged: wait.NewSignal(), expirySwept: wait.NewSignal(),
 	}
 	a.takeover = newTakeover(a)
+	a.reporter = monitoring.NewReporter(epochContext, monitoredRouter{a}, logger)
+	defer a.reporter.Wait()
 	tasks.Go(func() { p.forwardReachability(a) })
 
 	defer p.stopActive(a)
@@ -139,6 +143,7 @@ func (p *processor) startActive(a *active) error {
 	failpoint.CrashIfEnabled("takeover-sessions-started")
 	a.takeover.begin(inherited)
 	a.holdDown(p.getFatalNeighbor())
+	a.reporter.Configure(current.config.BMP.Stations)
 	p.active.Store(a)
 	if len(inherited.snapshot.Expired) > 0 {
 		a.expirySwept.Notify()

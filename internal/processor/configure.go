@@ -25,6 +25,7 @@ type topology struct {
 // config.GetResetReason gives a reason.
 func (a *active) applyConfig(compiled compiledConfig) {
 	a.changeLayout(compiled, assignLayout(compiled, a.programmer.GetDirectory(), a.topology.Load().layout))
+	a.reporter.Configure(compiled.BMP.Stations)
 }
 
 // changeLayout applies next, which is a layout of compiled. The caller holds configMutex.

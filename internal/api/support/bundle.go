@@ -44,6 +44,8 @@ var activePaths = [][2]string{
 	{"bgp-summary.json", "/v1/bgp/summary"},
 	{"config-history.json", "/v1/config/history"},
 	{"management.json", "/v1/management"},
+	{"bmp.json", "/v1/bmp"},
+	{"rpki.json", "/v1/rpki"},
 	{"isis-database.json", "/v1/isis/database"},
 	{"isis-routes.json", "/v1/isis/routes"},
 }

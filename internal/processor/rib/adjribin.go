@@ -62,6 +62,7 @@ type adjRIBIn struct {
 	isHidden bool
 
 	acceptedCount int
+	monitors      []*Monitor
 	// unclassified holds the outdated prefixes whose cell may have a class index of earlier rules.
 	unclassified bitset.Set
 
@@ -285,6 +286,7 @@ func sumAccepted(cells []uint32) (acceptedCount int) {
 func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 	cells, previous := cells[:len(ids)], scratch[:len(ids)]
 	in.swapCells(ids, cells, previous)
+	in.reportChanges(ids)
 	if in.staleCount > 0 {
 		in.refreshPaths(ids, previous)
 	}

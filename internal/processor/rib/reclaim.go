@@ -127,6 +127,7 @@ func (t *table) reclaimPrefixes() {
 		in := neighbor.received[t.family]
 		unanswered := in.queries.getUnanswered()
 		freeIDs = slices.DeleteFunc(freeIDs, func(id uint32) bool { return in.paths.Get(id) != 0 || unanswered.Has(id) })
+		freeIDs = in.retainMonitoredIDs(freeIDs)
 	}
 	for _, id := range freeIDs {
 		t.index.Remove(id)

@@ -87,6 +87,7 @@ func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
 	in.rejectMartians(c.ids, c.cells)
 	in.excludeReaders(func() {
 		in.paths.Swap(c.ids, c.cells, c.scratch, in.table.index.GetIDLimit())
+		in.reportReclassification(c.ids)
 		in.acceptedCount += sumAccepted(c.cells) - sumAccepted(c.scratch)
 		for _, id := range ids {
 			in.unclassified.Remove(id)

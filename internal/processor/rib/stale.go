@@ -205,6 +205,7 @@ func (in *adjRIBIn) deleteAllPaths() {
 	in.neighbor.routeChangeCount.Add(uint64(in.paths.Len()))
 	in.replacedCount += max(in.paths.Len(), in.sets.Len())
 	in.paths.Release()
+	in.reportFlush()
 	in.sets.ClearAnnotations()
 	in.publishesMarks = false
 	in.classes, in.acceptedCount, in.staleCount, in.refreshed = newClassTable(), 0, 0, bitset.Set{}

@@ -20,6 +20,7 @@ type machine struct {
 	link       LinkState
 	linkTimers linkTimers
 	checkpoint Checkpoint
+	lastEnding Ending
 
 	// canInspect is set if the Peer has an Inspector.
 	canInspect      bool
@@ -104,7 +105,9 @@ func (m *machine) getNextDeadline() time.Time {
 func (m *machine) isEstablished() bool { return m.selected != nil && m.selected.isEstablished }
 
 func (m *machine) getStatus() Status {
-	return Status{State: m.getState(), Checkpoint: m.checkpoint, Families: m.families, IsOnTrial: m.hasTrialConnection()}
+	return Status{
+		State: m.getState(), Checkpoint: m.checkpoint, Families: m.families, IsOnTrial: m.hasTrialConnection(), LastEnding: m.lastEnding,
+	}
 }
 
 func (m *machine) getState() State {

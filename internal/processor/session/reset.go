@@ -115,6 +115,7 @@ func (m *machine) endConnection(handshake *handshake, end termination) {
 	m.removeConnection(handshake, notification, end.reason)
 	if handshake.isEstablished {
 		m.checkpoint.LastError = end.reason
+		m.lastEnding = Ending{Sent: notification, Received: end.received, IsLocal: end.isLocal || end.isHard}
 		m.suspendFamilies(handshake.negotiated, end, cmp.Or(handshake.closeTime, m.now))
 		m.retry.scheduleAfterLoss(m.now, m.now.Sub(handshake.selectionTime))
 	} else if len(m.handshakes) == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
@@ -30,6 +31,15 @@ type Status struct {
 	Families [route.FamilyCount]FamilyStatus
 	// IsOnTrial is set while a trial connection waits for its link. No other processor can continue it.
 	IsOnTrial bool
+	// LastEnding describes the end of the last established connection of this epoch.
+	LastEnding Ending
+}
+
+// Ending tells who has closed a connection. At most one of Sent and Received is set.
+type Ending struct {
+	Sent, Received *bgp.Notification
+	// IsLocal is set if this router has closed it, and not the neighbor or the network.
+	IsLocal bool
 }
 
 // CheckGracefulClear returns an error if the neighbor of an established session would
