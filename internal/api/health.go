@@ -12,9 +12,10 @@ const healthTimeout = time.Second
 
 // Health is the summary of a router that the fleet commands compare. It is small, and walks no table.
 type Health struct {
-	Name     string `json:"name"`
-	Version  string `json:"version"`
-	Revision uint64 `json:"revision"`
+	Name                string `json:"name"`
+	Version             string `json:"version"`
+	Revision            uint64 `json:"revision"`
+	StandbySynchronized bool   `json:"standby_synchronized"`
 	// Ready is Redundancy.Ready, and Reason says why not.
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason"`
@@ -68,7 +69,9 @@ func (c *Client) GetHealth(ctx context.Context) (Health, error) {
 func summarizeHealth(redundancy *Redundancy, summary *BGPSummary) Health {
 	health := Health{
 		Name: summary.Name, Revision: redundancy.ConfigRevision, Ready: redundancy.Ready, Reason: redundancy.Reason,
-		UnprotectedCount: len(redundancy.UnprotectedSessions), IsRecovering: redundancy.Recovery == nil || redundancy.Recovery.InProgress,
+		StandbySynchronized: redundancy.StandbySynchronized,
+		UnprotectedCount:    len(redundancy.UnprotectedSessions),
+		IsRecovering:        redundancy.Recovery == nil || redundancy.Recovery.InProgress,
 	}
 	for _, switchover := range redundancy.Switchovers {
 		if switchover.Failure {
