@@ -69,6 +69,8 @@ type FabricPath struct {
 type BGP struct {
 	ClusterID        netip.Addr `yaml:"cluster_id,omitempty"`
 	AlwaysCompareMED bool       `yaml:"always_compare_med,omitempty"`
+	// MaximumPaths is the number of equal eBGP paths that share the traffic of a prefix. 0 means 1.
+	MaximumPaths int `json:",omitzero" yaml:"maximum_paths,omitempty"`
 	// TotalBandwidthMbps bounds the sum over the ports that have a BGPBandwidthMbps. 0 is unlimited.
 	TotalBandwidthMbps float64 `yaml:"total_bandwidth_mbps,omitempty"`
 	// CardInputMbps bounds what each card receives on those ports. 0 is unlimited.

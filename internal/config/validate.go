@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"nsfr/internal/platform/yamlfile"
+	"nsfr/internal/wire/route"
 )
 
 // Limits of a config.
@@ -86,6 +87,8 @@ func validate(router *Router, portByPeer map[netip.Addr]*Port, document *yamlfil
 		"%s is not from %s to 1s", silence, minimumSilenceTimeout)
 	v.require(router.BGP.TotalBandwidthMbps >= 0, path{"bgp", "total_bandwidth_mbps"}, "%g is negative", router.BGP.TotalBandwidthMbps)
 	v.require(router.BGP.CardInputMbps == 0 || router.BGP.CardInputMbps >= 1, path{"bgp", "card_input_mbps"}, "%g is below 1", router.BGP.CardInputMbps)
+	v.require(router.BGP.MaximumPaths >= 0 && router.BGP.MaximumPaths <= route.MaxMultipathCount, path{"bgp", "maximum_paths"},
+		"%d is not from 1 to %d", router.BGP.MaximumPaths, route.MaxMultipathCount)
 	v.checkChassis(&router.Chassis)
 	v.checkManagement()
 	v.checkBMP()

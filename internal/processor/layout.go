@@ -201,7 +201,7 @@ func (l *layout) getCardSettings() cardlink.Settings {
 func (l *layout) getRIBSettings() rib.Settings {
 	return rib.Settings{
 		AS: l.config.AS, RouterID: l.config.RouterID, ClusterID: l.config.BGP.ClusterID,
-		AlwaysCompareMED: l.config.BGP.AlwaysCompareMED, NonstopRouting: true,
+		AlwaysCompareMED: l.config.BGP.AlwaysCompareMED, MaximumPaths: l.config.BGP.MaximumPaths, NonstopRouting: true,
 	}
 }
 
