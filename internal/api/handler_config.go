@@ -89,7 +89,7 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, err
 	}
-	text, after, err := h.parseCandidate(request, committed.Text, before)
+	text, after, err := h.planCandidate(request, committed, before)
 	if err == nil {
 		err = config.CheckCommit(before, after)
 	}
@@ -219,6 +219,9 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 		planned.Hash = sha256.Sum256(planned.Hash[:])
 	}
 	planned.Text, planned.RollbackTo, planned.Merge, planned.User = plan.text, 0, false, GetUser(ctx)
+	if request.changesDrain() {
+		planned.Hash = sha256.Sum256(fmt.Appendf(planned.Hash[:], "%v %v", request.Drain, request.Undrain))
+	}
 	// A retry needs no valid plan: later revisions may have removed its rollback target or its passwords.
 	switch earlier, isRetry, err := h.backend.FindCommit(ctx, planned); {
 	case isRetry:

@@ -15,7 +15,8 @@ type BGPSummary struct {
 	Tables    []Table    `json:"tables"`
 	Neighbors []Neighbor `json:"neighbors"`
 	// HasPendingChanges is set while route changes await selection, the cards or export.
-	HasPendingChanges bool `json:"has_pending_changes,omitempty"`
+	HasPendingChanges bool            `json:"has_pending_changes,omitempty"`
+	Drains            []DrainedTarget `json:"drains,omitempty"`
 }
 
 // Table is the size of the RIB in one address family.

@@ -40,6 +40,9 @@ type CommitRequest struct {
 	// RollbackTo names an earlier revision whose text replaces Text. The server
 	// resolves it before it calls the Backend.
 	RollbackTo uint64 `json:"rollback_to,omitempty"`
+	// Drain and Undrain replace Text too. They add targets to the committed config's drain, and remove them.
+	Drain   *config.Drain `json:"drain,omitempty"`
+	Undrain *config.Drain `json:"undrain,omitempty"`
 	// ExpectedRevision, unless 0, must be the committed revision.
 	ExpectedRevision uint64 `json:"expected_revision,omitempty"`
 	Comment          string `json:"comment,omitempty"`

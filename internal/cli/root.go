@@ -50,6 +50,8 @@ func newRootCommand() *cobra.Command {
 		newConfigCommand(),
 		newSwitchoverCommand(),
 		newClearCommand(),
+		newDrainCommand(),
+		newUndrainCommand(),
 		newMRTCommand(),
 		newTokenCommand(),
 		newSupportBundleCommand(),

@@ -49,6 +49,9 @@ func GetResetReason(before, after *Router, address netip.Addr) string {
 	if nextPort.Disabled && !previousPort.Disabled {
 		return "port disabled"
 	}
+	if next.Disabled != previous.Disabled {
+		return getDisablingReason(next)
+	}
 	var changed []string
 	nextSettings := after.listSessionSettings(next)
 	for _, setting := range before.listSessionSettings(previous) {
@@ -63,6 +66,14 @@ func GetResetReason(before, after *Router, address netip.Addr) string {
 		return ""
 	}
 	return strings.Join(changed, ", ") + " changed"
+}
+
+// getDisablingReason returns "" for a neighbor that is being enabled, since it has no session.
+func getDisablingReason(next *Neighbor) string {
+	if next.Disabled {
+		return "neighbor disabled"
+	}
+	return ""
 }
 
 // predictReset adds to GetResetReason the resets that the neighbor may cause. BIRD and FRR
@@ -98,6 +109,9 @@ func (r *Router) listSessionSettings(neighbor *Neighbor) []sessionSetting {
 		{"port name", neighbor.Port},
 		{"port card", port.Card},
 	}
+	if neighbor.Disabled {
+		settings = append(settings, sessionSetting{"disabled", true})
+	}
 	if port.IsEthernet() {
 		settings = append(settings, sessionSetting{"interface device", port.Ethernet.Device})
 	}
@@ -111,7 +125,8 @@ func (r *Router) listSessionSettings(neighbor *Neighbor) []sessionSetting {
 }
 
 // HashSessionSettings identifies the settings with which a neighbor of the complete config
-// r connects. If two results differ, GetResetReason gives a reason. Both processors
+// r connects. If two results differ, GetResetReason gives a reason for an enabled one.
+// Both processors
 // compute it, so another formula needs another version of the fabric protocol.
 func (r *Router) HashSessionSettings(neighbor *Neighbor) uint64 {
 	var text []byte

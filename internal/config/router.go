@@ -35,6 +35,7 @@ type Router struct {
 	PrefixLists map[string]PrefixList `yaml:"prefix_lists,omitempty"`
 	ASLists     map[string]ASList     `yaml:"as_lists,omitempty"`
 	Policies    map[string]Policy     `yaml:"policies,omitempty"`
+	Drain       Drain                 `yaml:"drain,omitempty"`
 
 	// refusals is the result of CheckNew.
 	refusals error
@@ -150,6 +151,9 @@ type Neighbor struct {
 	PeerGroup   string     `yaml:"peer_group,omitempty"`
 	Transport   Transport  `yaml:"transport,omitempty"`
 	Peering     `yaml:",inline"`
+	// Disabled keeps the session down. Its Cease carries ShutdownMessage (RFC 9003).
+	Disabled        bool   `json:",omitzero" yaml:"disabled,omitempty"`
+	ShutdownMessage string `json:",omitzero" yaml:"shutdown_message,omitempty"`
 	// Port is derived: the name of the port whose peer is Address.
 	Port string `yaml:"-"`
 }

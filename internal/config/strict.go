@@ -28,7 +28,7 @@ func (r *Router) CheckNew() error {
 // such field would silently get its default, or lose a condition or a limit.
 var fieldsThatMayBeEmpty = []string{
 	"name", "description", "card", "prepend", "chassis", "fabric_paths", "bgp", "bfd", "set",
-	"ports", "interfaces", "peer_groups", "neighbors", "routes", "prefix_lists", "as_lists", "policies",
+	"ports", "interfaces", "peer_groups", "neighbors", "routes", "prefix_lists", "drain", "as_lists", "policies",
 }
 
 // termID names a term of a policy.

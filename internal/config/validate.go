@@ -95,6 +95,7 @@ func validate(router *Router, portByPeer map[netip.Addr]*Port, document *yamlfil
 	v.checkPorts()
 	v.checkISIS()
 	v.checkNeighbors()
+	v.checkMaintenance()
 	v.checkRoutes()
 	v.checkPolicies()
 	v.checkRPKI()

@@ -68,7 +68,7 @@ func (c *card) configureCircuits(settings *cardlink.Settings) (err error) {
 			err = errors.Join(err, fmt.Errorf("IS-IS on port %s: %w", port.Name, openErr))
 		}
 		current.linkLocal = findLinkLocalAddress(device.Index)
-		current.machine.Configure(buildAdjacencyConfig(settings.ISIS, &port.Port, device, current.linkLocal), time.Now())
+		current.machine.Configure(buildAdjacencyConfig(settings, &port.Port, device, current.linkLocal), time.Now())
 	}
 	for id, removed := range previous {
 		c.sendLastHello(id, removed)
@@ -123,12 +123,16 @@ func (c *card) serveTunnels() {
 	}
 }
 
-func buildAdjacencyConfig(settings config.ISIS, port *cardlink.Port, device kernelnet.Device, linkLocal netip.Addr) adjacency.Config {
+func buildAdjacencyConfig(all *cardlink.Settings, port *cardlink.Port, device kernelnet.Device, linkLocal netip.Addr) adjacency.Config {
+	settings := all.ISIS
 	area, system := settings.GetIdentity()
 	result := adjacency.Config{
 		SystemID: system, CircuitID: uint32(port.ID), Key: settings.Password, PaddedSize: isis.MaxOriginatedSize,
 		HelloInterval: settings.HelloInterval, HoldTime: settings.HoldTime,
 		Addressing: isis.Addressing{Areas: []isis.Area{area}, Families: port.GetFamilies()},
+	}
+	if all.Drain.CoversLink(&port.Port) {
+		result.ReverseMetric = isis.AvoidedLinkMetric
 	}
 	if result.Families[route.IPv4] {
 		result.Addresses = append(result.Addresses, port.IPv4.Address)

@@ -26,6 +26,7 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 	}
 	current := active.topology.Load()
 	summary := api.BGPSummary{Name: current.config.Name, AS: current.config.AS, RouterID: current.config.RouterID}
+	summary.Drains = active.describeDrains(current.layout)
 	summary.HasPendingChanges = active.rib.HasPendingChanges()
 	for _, family := range route.Families {
 		summary.Tables = append(summary.Tables, api.Table{Family: family, PrefixCount: active.rib.GetCounters(family).Installed})
@@ -40,7 +41,10 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 		neighbor := current.neighbors[configured.Address].describe(configured)
 		reason, isEstablished := reasons[configured.Address]
 		neighbor.Protected = isEstablished && reason == "" && canContinue
-		neighbor.PortDisabled = current.ports[configured.Port].Disabled
+		neighbor.PortDisabled = current.ports[configured.Port].Disabled || configured.Disabled
+		if configured.Disabled {
+			neighbor.StateReason = "neighbor is disabled"
+		}
 		summary.Neighbors = append(summary.Neighbors, neighbor)
 		for _, family := range neighbor.Families {
 			summary.Tables[family.Family].PathCount += family.ReceivedCount

@@ -202,7 +202,7 @@ func (l *layout) getISISConfig(cards []cardlink.CardState) isis.Config {
 	settings := l.config.ISIS
 	area, system := settings.GetIdentity()
 	result := isis.Config{
-		SystemID: system, Hostname: l.config.Name, Key: settings.Password, Overload: settings.Overload,
+		SystemID: system, Hostname: l.config.Name, Key: settings.Password, Overload: settings.Overload || l.config.Drain.Router,
 		StartupTimeout: l.config.BGP.GracePeriod, Addressing: wire.Addressing{Areas: []wire.Area{area}},
 	}
 	result.Addresses = []netip.Addr{cmp.Or(l.config.Loopback.IPv4, l.config.RouterID)}
@@ -219,6 +219,9 @@ func (l *layout) getISISConfig(cards []cardlink.CardState) isis.Config {
 			if subnet := port.Ethernet.Prefixes[family]; subnet.IsValid() {
 				circuit.Prefixes = append(circuit.Prefixes, wire.Prefix{Prefix: subnet.Masked(), Metric: circuit.Metric})
 			}
+		}
+		if l.config.Drain.CoversLink(&port.Port) {
+			circuit.Metric = wire.AvoidedLinkMetric
 		}
 		if port.HasAdjacency() {
 			result.Circuits = append(result.Circuits, circuit)

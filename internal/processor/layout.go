@@ -185,6 +185,7 @@ func (l *layout) listPorts() (ports []cardlink.Port) {
 func (l *layout) getCardSettings() cardlink.Settings {
 	settings := cardlink.Settings{Revision: l.config.revision, Ports: l.listPorts(), Neighbors: l.config.Neighbors, InputMbps: l.config.BGP.CardInputMbps}
 	settings.ISIS, settings.Loopback = l.config.ISIS, l.config.Loopback
+	settings.Drain = l.config.Drain
 	settings.SettingsHashes = map[netip.Addr]uint64{}
 	for _, neighbor := range l.config.Neighbors {
 		settings.SettingsHashes[neighbor.Address] = l.config.HashSessionSettings(&neighbor)
@@ -220,6 +221,8 @@ func (l *layout) getRIBConfig(configured *config.Neighbor) rib.NeighborConfig {
 		EnforceLinkNextHop:    *configured.EnforceLinkNextHop,
 		Import:                l.config.policies.GetImportPolicy(configured),
 		Export:                l.config.policies.GetExportPolicy(configured),
+		DrainsImport:          l.config.drainsImport(configured),
+		DrainsExport:          l.config.drainsExport(configured),
 		MaximumPrefixes:       configured.MaximumPrefixes,
 		MaximumAttributeBytes: configured.MaximumAttributeBytes,
 	}

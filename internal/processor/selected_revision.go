@@ -104,7 +104,7 @@ func (c *compiledConfig) hasSameSelection(previous *compiledConfig) bool {
 // hasSameImportRules compares a neighbor of c, after, with the same one of previous, before.
 func (c *compiledConfig) hasSameImportRules(after *config.Neighbor, previous *compiledConfig, before *config.Neighbor) bool {
 	return after.AS == before.AS && after.Port == before.Port && *after.EnforceFirstAS == *before.EnforceFirstAS &&
-		*after.EnforceLinkNextHop == *before.EnforceLinkNextHop &&
+		*after.EnforceLinkNextHop == *before.EnforceLinkNextHop && c.drainsImport(after) == previous.drainsImport(before) &&
 		c.policies.GetImportPolicy(after).GetFingerprint() == previous.policies.GetImportPolicy(before).GetFingerprint()
 }
 

@@ -90,6 +90,7 @@ type Settings struct {
 	InputMbps float64
 	ISIS      config.ISIS     `json:",omitzero"`
 	Loopback  config.Loopback `json:",omitzero"`
+	Drain     config.Drain    `json:",omitzero"`
 }
 
 func (s Settings) mapNeighborPorts() map[netip.Addr]route.PortID {

@@ -37,6 +37,8 @@ type Config struct {
 	HelloInterval, HoldTime time.Duration
 	// PaddedSize is the size of hellos until the adjacency is Up, so that none forms over a link with a smaller MTU.
 	PaddedSize int
+	// ReverseMetric is that of the hellos.
+	ReverseMetric uint32
 }
 
 // Link is the condition of the port.
@@ -191,7 +193,7 @@ func (m *Machine) receiveHello(hello *isis.Hello, now time.Time) error {
 			adjacency.Addresses[family] = address
 		}
 	}
-	m.state.NeighborCircuitID = nil
+	adjacency.ReverseMetric, m.state.NeighborCircuitID = hello.ReverseMetric, nil
 	if threeWay.HasCircuitID {
 		m.state.NeighborCircuitID = &threeWay.CircuitID
 	}
@@ -295,6 +297,7 @@ func (m *Machine) encodeHello(holdTime time.Duration) []byte {
 		Addressing: m.config.Addressing,
 		ThreeWay:   &threeWay,
 	}
+	hello.ReverseMetric = m.config.ReverseMetric
 	if adjacency.State == isis.Up {
 		return hello.Encode(m.config.Key, 0)
 	}

@@ -48,7 +48,7 @@ func (c *circuit) getMetric() uint32 {
 	if c.adjacency.IsHeldDown {
 		return max(c.Metric, heldDownMetric)
 	}
-	return c.Metric
+	return max(c.Metric, min(c.Metric+c.adjacency.ReverseMetric, wire.AvoidedLinkMetric))
 }
 
 func (c *circuit) setAdjacency(adjacency wire.Adjacency) {

@@ -69,7 +69,8 @@ func (tx *Transaction) applyRules() {
 }
 
 func (c *NeighborConfig) hasSameExport(other *NeighborConfig) bool {
-	return c.Export.GetFingerprint() == other.Export.GetFingerprint() && c.LocalNextHops == other.LocalNextHops &&
+	return c.DrainsExport == other.DrainsExport &&
+		c.Export.GetFingerprint() == other.Export.GetFingerprint() && c.LocalNextHops == other.LocalNextHops &&
 		c.ReflectorClient == other.ReflectorClient && c.NextHopSelf == other.NextHopSelf && c.IsLoopback == other.IsLoopback
 }
 

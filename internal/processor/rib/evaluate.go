@@ -44,6 +44,7 @@ type importRules struct {
 	codec setcodec.Codec
 	// enforcesFirstAS and enforcesLink are false for an internal neighbor.
 	enforcesFirstAS, enforcesLink bool
+	isDrained                     bool
 	// port is the neighbor's own port, and peer that port's peer address, if it has one.
 	port route.PortID
 	peer netip.Addr
@@ -67,6 +68,7 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 		codec:       codec,
 		policy:      t.bindPolicy(config.Import),
 		port:        config.Port,
+		isDrained:   config.DrainsImport,
 		peer:        topology.getPort(config.Port).Peers[t.family],
 		subnets:     topology.getPort(config.Port).Subnets,
 		basePort:    topology.getPort(config.Port).BasePort,
@@ -116,7 +118,7 @@ type rulesKey struct {
 }
 
 func (r *importRules) getKey() rulesKey {
-	addresses := fmt.Sprint(r.peer, r.subnets, r.basePort)
+	addresses := fmt.Sprint(r.peer, r.subnets, r.basePort, r.isDrained)
 	return rulesKey{r.local, r.policy.GetFingerprint(), r.recordsDigest, r.enforcesFirstAS, r.enforcesLink, r.port, addresses}
 }
 
@@ -184,6 +186,8 @@ type pathEvaluator struct {
 	hasThirdPartyNextHop bool
 	// plainSet backs attributes if they are those of a stored set.
 	plainSet []byte
+	// communities backs those of a drained path.
+	communities []byte
 }
 
 // expandSet returns the plain form of a stored set. It is valid until the next call.
@@ -214,6 +218,7 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 		e.rejection = ReasonAttributeSize
 		_ = e.parse(rules, set) // It has succeeded before. The edited attributes may have no encoding.
 	default:
+		rules.applyGracefulShutdown(attributes)
 		return e.resolveNextHop(rules, receivedNextHop), nil
 	}
 	return pathClass{}, nil
@@ -276,6 +281,9 @@ func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathCl
 	}
 	if class.preference != 0 {
 		e.policy.EditCommunities(&e.attributes)
+		if view.rules.isDrained {
+			e.communities = addGracefulShutdown(e.communities, &e.attributes)
+		}
 	}
 	return class
 }

@@ -20,6 +20,8 @@ type routeExporter struct {
 	block      []byte
 	// rejection tells why the last result of exportRecord was no route.
 	rejection Reason
+	// communities backs those of a drained route.
+	communities []byte
 }
 
 // exportedRoute is what a group gets for a record. The zero value means no route.
@@ -48,6 +50,9 @@ func (e *routeExporter) exportRecord(family route.Family, record []byte, listMas
 	if nextHop == nil && e.rules.key.nextHopSize == 0 {
 		e.rejection = ReasonNoLocalNextHop
 		return exportedRoute{}
+	}
+	if e.rules.key.isDrained && (nextHop == nil || !e.rules.key.isInternal) {
+		e.markDrained()
 	}
 	e.block = e.attributes.Append(e.block[:0], e.rules.key.hasFourByteAS)
 	return exportedRoute{origin.source, nextHop, e.block}

@@ -67,6 +67,7 @@ type groupKey struct {
 	keepsNextHop  bool
 	// keepsReflectedNextHop limits next-hop-self to the routes that enter the AS here (RFC 4456 section 10).
 	keepsReflectedNextHop bool
+	isDrained             bool
 }
 
 // exportRules turn a Loc-RIB record into what a neighbor gets. They are immutable.

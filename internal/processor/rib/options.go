@@ -106,6 +106,9 @@ type NeighborConfig struct {
 	// EnforceLinkNextHop rejects an external path whose next hop is neither the
 	// peer of Port nor in its Subnets (RFC 4271 section 6.3).
 	EnforceLinkNextHop bool
+	// DrainsImport and DrainsExport apply graceful shutdown (RFC 8326) to the routes from the neighbor, and to
+	// those that it is sent with this router as their next hop.
+	DrainsImport, DrainsExport bool
 	// Import and Export must not be nil.
 	Import, Export *policy.Policy
 	// MaximumPrefixes limits the received routes of each family, not counting

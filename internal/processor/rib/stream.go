@@ -166,6 +166,7 @@ func (t *table) newExportRules(config *NeighborConfig, local identity, parameter
 		isClient:              isInternal && config.ReflectorClient,
 		keepsNextHop:          isInternal && !config.NextHopSelf,
 		keepsReflectedNextHop: config.IsLoopback,
+		isDrained:             config.DrainsExport,
 		nextHopSize:           len(bgp.EncodeNextHop(config.LocalNextHops[t.family])),
 	}}
 }

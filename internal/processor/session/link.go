@@ -105,9 +105,9 @@ func (m *machine) canOutlastFailure() bool {
 	return m.config.LocalAS == m.config.NeighborAS && m.isEstablished() && !m.isNeighborRestarting()
 }
 
-// isBlockedByLink reports whether the link forbids a new handshake.
+// isBlockedByLink reports whether the link or the config forbids a new handshake.
 func (m *machine) isBlockedByLink() bool {
-	return m.link != LinkUp && !m.isTrialDue() && (!m.link.isDependent() || !m.isUp())
+	return m.config.IsDisabled || m.link != LinkUp && !m.isTrialDue() && (!m.link.isDependent() || !m.isUp())
 }
 
 // isLinkTolerated reports whether a session that is up may stay so.

@@ -37,6 +37,9 @@ type Config struct {
 	RequiresRole bool
 	// SettingsHash also covers the settings that only the card and the RIB apply.
 	SettingsHash uint64
+	// IsDisabled keeps the session down, after a Cease with ShutdownMessage (RFC 9003).
+	IsDisabled      bool
+	ShutdownMessage string
 }
 
 // NewConfig extracts the session settings of a neighbor of a complete router.
@@ -53,6 +56,8 @@ func NewConfig(router *config.Router, neighbor *config.Neighbor, settingsHash ui
 		Role:            neighbor.Role,
 		RequiresRole:    config.IsEnabled(neighbor.RequireRole),
 		SettingsHash:    settingsHash,
+		IsDisabled:      neighbor.Disabled,
+		ShutdownMessage: neighbor.ShutdownMessage,
 	}
 }
 

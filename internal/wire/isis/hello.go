@@ -45,7 +45,15 @@ type Hello struct {
 	Addressing
 	// ThreeWay is nil if the sender does not implement RFC 5303.
 	ThreeWay *ThreeWay
+	// ReverseMetric asks the neighbor to add it to its own metric of the link (RFC 8500).
+	ReverseMetric uint32
 }
+
+// AvoidedLinkMetric is the highest metric with which a link is still used.
+const AvoidedLinkMetric = MaxLinkMetric - 1
+
+// reverseMetricSize covers the flags, which do not concern a link that stays usable, the metric (3) and the size of the sub-TLVs.
+const reverseMetricSize = 5
 
 // Encode returns the PDU, padded to paddedSize bytes if it is shorter, and signed unless key is empty.
 func (h *Hello) Encode(key string, paddedSize int) []byte {
@@ -58,6 +66,9 @@ func (h *Hello) Encode(key string, paddedSize int) []byte {
 	if h.ThreeWay != nil {
 		writer.appendEntry(tlvThreeWay, h.ThreeWay.encode()...)
 	}
+	if h.ReverseMetric != 0 {
+		writer.appendEntry(tlvReverseMetric, append(appendUint([]byte{0}, h.ReverseMetric, 3), 0)...)
+	}
 	writer.appendPadding(paddedSize)
 	return finishPDU(writer.data, key)
 }
@@ -69,6 +80,9 @@ func (h *Hello) decode(data []byte, tlvs tlvSequence) error {
 	h.Source = SystemID(readUint(data[9:][:systemIDSize]))
 	h.HoldTime = binary.BigEndian.Uint16(data[15:])
 	return tlvs.decodeEach(func(tlvType byte, value []byte) bool {
+		if tlvType == tlvReverseMetric && len(value) >= reverseMetricSize {
+			h.ReverseMetric = uint32(readUint(value[1:4]))
+		}
 		if tlvType != tlvThreeWay {
 			return h.decodeValue(tlvType, value)
 		}
@@ -123,6 +137,8 @@ type Adjacency struct {
 	AwaitsBFD bool `json:",omitzero"`
 	// IsHeldDown is set while the card avoids an unstable link whose BFD is Up.
 	IsHeldDown bool `json:",omitzero"`
+	// ReverseMetric is that of the neighbor's latest hello.
+	ReverseMetric uint32 `json:",omitzero"`
 }
 
 // IsUsable reports whether the adjacency is part of the topology.

@@ -15,6 +15,7 @@ const (
 	tlvLSPEntries      = 9
 	tlvAuthentication  = 10
 	tlvPurgeOriginator = 13
+	tlvReverseMetric   = 16
 	tlvNeighbors       = 22
 	tlvProtocols       = 129
 	tlvIPv4Addresses   = 132
