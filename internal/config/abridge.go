@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"go.yaml.in/yaml/v4"
 
@@ -31,7 +32,7 @@ const (
 type listRun struct {
 	ranges PrefixList
 	// text is the source from the first item to the last, with the commas, or the line breaks and dashes, between them.
-	text []byte
+	text string
 }
 
 // abridgedText is a config in which a quoted host route stands for each of runs.
@@ -65,20 +66,22 @@ func abridgeText(text []byte) *abridgedText {
 	if len(text) < minAbridgedSize || len(text) > yamlfile.MaximumSize {
 		return nil
 	}
-	a, copiedSize := newAbridgedText(nil), 0
+	a, copiedSize, source := newAbridgedText(nil), 0, string(text)
+	// All runs share one array, which never grows.
+	available := make(PrefixList, 0, min(bytes.Count(text, []byte("/")), yamlfile.MaximumEntryCount))
 	for position := 0; ; {
 		offset := bytes.IndexAny(text[position:], "\n[,")
 		if offset < 0 {
 			break
 		}
 		position += offset
-		ranges, start, end := scanRun(text, position)
+		ranges, start, end := scanRun(source, position, available)
 		if len(ranges) < minRunLength {
 			position++
 			continue
 		}
-		a.text = append(append(a.text, text[copiedSize:start]...), a.addRun(listRun{ranges, text[start:end]})...)
-		position, copiedSize = end, end
+		a.text = append(append(a.text, text[copiedSize:start]...), a.addRun(listRun{slices.Clip(ranges), source[start:end]})...)
+		position, copiedSize, available = end, end, ranges[len(ranges):]
 	}
 	a.text = append(a.text, text[copiedSize:]...)
 	if len(a.text) > len(text)*3/4 || !a.areMarkersListItems() {
@@ -108,24 +111,23 @@ func (a *abridgedText) areMarkersListItems() bool {
 	return markerCount == len(a.runs)
 }
 
-// scanRun reads the items that follow text[position]. Those after a line break are in block style, and the others in flow style.
-func scanRun(text []byte, position int) (ranges PrefixList, start, end int) {
-	isBlock := text[position] == '\n'
-	var indentation []byte
+// scanRun appends the items that follow text[position] to the empty list buffer. Those after a line break
+// are in block style, and the others in flow style.
+func scanRun(text string, position int, buffer PrefixList) (ranges PrefixList, start, end int) {
+	ranges = buffer
+	isBlock, indentation := text[position] == '\n', 0
 	for {
-		itemStart := skipBytes(text, position+1, " \r\n")
+		itemStart := skipSpace(text, position+1, !isBlock)
 		if isBlock {
-			dash := skipBytes(text, position+1, " ")
-			if !bytes.HasPrefix(text[dash:], []byte("- ")) || len(ranges) > 0 && dash-position-1 != len(indentation) {
+			if !strings.HasPrefix(text[itemStart:], "- ") || len(ranges) > 0 && itemStart-position != indentation {
 				return ranges, start, end
 			}
-			indentation, itemStart = text[position+1:dash], skipBytes(text, dash+1, " ")
+			indentation, itemStart = itemStart-position, skipSpace(text, itemStart+1, false)
 		}
 		parsed, itemEnd := scanItem(text, itemStart, isBlock)
-		if isBlock {
-			position = skipBytes(text, itemEnd, " \r")
-		} else {
-			position = skipBytes(text, itemEnd, " \r\n")
+		position = skipSpace(text, itemEnd, !isBlock)
+		if strings.HasPrefix(text[position:], "\r\n") {
+			position++
 		}
 		if itemEnd == itemStart || position == len(text) || !isItemEnd(text[position], isBlock) {
 			return ranges, start, end
@@ -147,8 +149,11 @@ func isItemEnd(character byte, isBlock bool) bool {
 	return character == ',' || character == ']'
 }
 
-func skipBytes(text []byte, position int, skipped string) int {
-	return len(text) - len(bytes.TrimLeft(text[position:], skipped))
+func skipSpace(text string, position int, skipsLineBreaks bool) int {
+	for position < len(text) && (text[position] == ' ' || skipsLineBreaks && (text[position] == '\n' || text[position] == '\r')) {
+		position++
+	}
+	return position
 }
 
 // isRangeCharacter holds for those of a prefix range, none of which has a meaning in YAML there.
@@ -160,7 +165,7 @@ var isRangeCharacter = func() (set [256]bool) {
 }()
 
 // scanItem returns start as end unless a prefix range, plain or in quotes, is there.
-func scanItem(text []byte, start int, isBlock bool) (parsed PrefixRange, end int) {
+func scanItem(text string, start int, isBlock bool) (parsed PrefixRange, end int) {
 	if start == len(text) || text[start] == ':' && !isBlock {
 		return parsed, start
 	}
@@ -173,7 +178,7 @@ func scanItem(text []byte, start int, isBlock bool) (parsed PrefixRange, end int
 		end++
 	}
 	content, isUnclosed := text[contentStart:end], isQuoted && (end == len(text) || text[end] != text[start])
-	if isUnclosed || bytes.IndexByte(content, '/') < 0 || parsed.UnmarshalText(content) != nil {
+	if isUnclosed || !strings.Contains(content, "/") || parsed.parse(content) != nil {
 		return parsed, start
 	}
 	if isQuoted {
@@ -238,16 +243,25 @@ func (r *listRun) appendItems(buffer, separator []byte) []byte {
 		}
 	}
 	var formatted []byte
-	for index := 0; r.text == nil && index < len(r.ranges); index++ {
+	for index := 0; r.text == "" && index < len(r.ranges); index++ {
 		formatted = r.ranges[index].appendText(formatted[:0])
 		appendItem(formatted)
 	}
-	for field := range bytes.FieldsFuncSeq(r.text, func(character rune) bool { return character == ',' || character == '\n' }) {
-		if item := bytes.Trim(field, "- \r"); len(item) > 0 {
-			appendItem(item)
+	for field := range strings.FieldsFuncSeq(r.text, func(character rune) bool { return character == ',' || character == '\n' }) {
+		if item := strings.Trim(field, "- \r"); item != "" {
+			appendItem([]byte(item))
 		}
 	}
 	return buffer
+}
+
+// getMaxRunSize returns an upper bound of the size that expandText gives the runs.
+func (a *abridgedText) getMaxRunSize() (size int) {
+	const maxAddedSize = len("\n        - \"\"")
+	for _, run := range a.runs {
+		size += len(run.text) + maxAddedSize*len(run.ranges)
+	}
+	return size
 }
 
 // rewriteText returns the result of rewrite for text, but runs it on the abridged text if that succeeds.

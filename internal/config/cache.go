@@ -33,8 +33,8 @@ func (c *Cache) Parse(name string, text []byte) (*Router, error) {
 	case c.entries[1].textHash:
 		c.entries[0], c.entries[1] = c.entries[1], c.entries[0]
 	default:
-		router, err := ParseCommitted(name, text)
-		if len(text) >= largeTextSize {
+		router, parsedSize, err := parseCommitted(name, text)
+		if parsedSize >= largeTextSize {
 			debug.FreeOSMemory()
 		}
 		if err != nil {

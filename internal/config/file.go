@@ -27,12 +27,19 @@ func Parse(name string, text []byte) (*Router, error) {
 // ParseCommitted is Parse for a config that this or an earlier release has
 // accepted. It leaves the errors that only concern a new one to Router.CheckNew.
 func ParseCommitted(name string, text []byte) (*Router, error) {
+	router, _, err := parseCommitted(name, text)
+	return router, err
+}
+
+// parseCommitted also returns the size of the text whose syntax tree it has built.
+func parseCommitted(name string, text []byte) (router *Router, parsedSize int, err error) {
 	if abridged := abridgeText(text); abridged != nil {
 		if router, err := abridged.parse(name); err == nil && router.refusals == nil {
-			return router, nil
+			return router, len(abridged.text), nil
 		}
 	}
-	return (&abridgedText{text: text}).parse(name)
+	router, err = (&abridgedText{text: text}).parse(name)
+	return router, len(text), err
 }
 
 func (a *abridgedText) parse(name string) (*Router, error) {

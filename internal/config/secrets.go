@@ -55,6 +55,9 @@ func CheckRedactedSize(name string, text []byte) error {
 	if len(text) <= safeSize {
 		return nil
 	}
+	if a := abridgeText(text); a != nil && len(a.text)*(maxSize/safeSize+1)+a.getMaxRunSize() <= maxSize {
+		return nil
+	}
 	redacted, err := Redact(text)
 	if err == nil && len(redacted) > maxSize {
 		return fmt.Errorf("%s: the config has %d bytes as `config show` prints it, the limit is %d MiB", name, len(redacted), maxSize>>20)

@@ -40,8 +40,10 @@ func (r PrefixRange) MarshalText() ([]byte, error) { return []byte(r.String()), 
 
 // UnmarshalText implements encoding.TextUnmarshaler. "ge" without "le" extends
 // to the longest prefixes of the family.
-func (r *PrefixRange) UnmarshalText(text []byte) error {
-	prefix, minLength, maxLength, ok := splitPrefixRange(string(text))
+func (r *PrefixRange) UnmarshalText(text []byte) error { return r.parse(string(text)) }
+
+func (r *PrefixRange) parse(text string) error {
+	prefix, minLength, maxLength, ok := splitPrefixRange(text)
 	switch {
 	case !ok:
 		return fmt.Errorf(`%q is not a prefix range, such as "192.0.2.0/24" or "10.0.0.0/8 ge 16 le 24"`, text)
@@ -55,6 +57,11 @@ func (r *PrefixRange) UnmarshalText(text []byte) error {
 }
 
 func splitPrefixRange(text string) (prefix netip.Prefix, minLength, maxLength int, ok bool) {
+	if !strings.Contains(text, " ") {
+		if prefix, err := netip.ParsePrefix(text); err == nil {
+			return prefix, prefix.Bits(), prefix.Bits(), true
+		}
+	}
 	var storage [5]string // A long list parses without an allocation for each range.
 	words := slices.AppendSeq(storage[:0], strings.FieldsSeq(strings.ToLower(text)))
 	if len(words)%2 == 0 {

@@ -76,8 +76,15 @@ func (p *processor) FindCommit(ctx context.Context, request api.PlannedCommit) (
 	return describeRevision(entry, p.node.GetStatus()), found, convertError(err)
 }
 
+// minPreparedTextSize is the size from which the active processor compiles a candidate while the standby does.
+const minPreparedTextSize = 1 << 20
+
 func (p *processor) Commit(ctx context.Context, request api.PlannedCommit) (api.Revision, error) {
-	return p.commit(ctx, convertCommit(request))
+	converted := convertCommit(request)
+	if len(converted.Text) >= minPreparedTextSize {
+		go p.prepareRevision(configstore.Config{Text: converted.Text})
+	}
+	return p.commit(ctx, converted)
 }
 
 func convertCommit(request api.PlannedCommit) configstore.Request {
