@@ -462,16 +462,22 @@ func (s *takeoverSimulation) restartGracefully() {
 		s.handles[index].markBothFamiliesStale()
 		s.restartSession(index)
 	}
-	for prefix, entry := range s.fib.getEntries() {
-		if entry.Flags&route.HasOtherPath == 0 {
-			s.soleSources[prefix] = entry.Source
-		}
-	}
-	s.observeModel()
+	s.recordSoleSources()
 	if err := s.rib.LoadInstalled(s.fib.readBack()); err != nil {
 		s.t.Fatalf("LoadInstalled: %v", err)
 	}
 	s.rib.FinishLoading()
+}
+
+// recordSoleSources follows the restartSession calls of a takeover.
+func (s *takeoverSimulation) recordSoleSources() {
+	for prefix, entry := range s.fib.getEntries() {
+		index := slices.IndexFunc(s.neighbors, func(neighbor *modelNeighbor) bool { return neighbor.config.Source == entry.Source })
+		if entry.Flags&route.HasOtherPath == 0 && (index < 0 || s.hasRestarted[index]) {
+			s.soleSources[prefix] = entry.Source
+		}
+	}
+	s.observeModel()
 }
 
 // restartSession replaces a connection. Some of the neighbor's paths have vanished meanwhile.
@@ -529,6 +535,7 @@ func (s *takeoverSimulation) promoteStandby() {
 			s.restartSession(index)
 		}
 	}
+	s.recordSoleSources()
 }
 
 func (s *takeoverSimulation) traceWatermark(watermark Watermark, sequence uint64) {
