@@ -140,7 +140,13 @@ func (n *neighbor) SweepStale(family route.Family, _ string) {
 			n.changePaths(replication.RecordExpireStale, family, nil)
 		}
 	})
-	n.finishSweep(family, func(state *fib.NeighborFamily) { state.StaleDeadline, state.HasStaleMarks = fib.Deadline{}, false })
+	isComplete := n.adoptedAllStale[family]
+	n.finishSweep(family, func(state *fib.NeighborFamily) {
+		state.StaleDeadline, state.HasStaleMarks = fib.Deadline{}, false
+		if isComplete { // No route from before a takeover is left, and after another one this deadline would remove the resent ones.
+			state.RecoveryDeadline, state.HasRecoveryMarks = fib.Deadline{}, false
+		}
+	})
 }
 
 func (n *neighbor) Flush(family route.Family, _ string) {
@@ -187,6 +193,6 @@ func (n *neighbor) allowEndOfRIB(family route.Family) {
 	stream, isNegotiated := n.stream, n.negotiated.Families[family]
 	n.mutex.Unlock()
 	if isNegotiated && !failpoint.IsEnabled("omit-end-of-rib") {
-		n.runAfterLateInput(family, func() { stream.AllowEndOfRIB(family) })
+		n.allowEndOfRIBAfterLateInput(stream, family)
 	}
 }

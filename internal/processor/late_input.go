@@ -54,9 +54,9 @@ func (n *neighbor) finishLateInput(family route.Family) {
 	}
 }
 
-// runAfterLateInput calls allowEndOfRIB once no prefix of family waits for the late input of another
+// allowEndOfRIBAfterLateInput takes effect once no prefix of family waits for the late input of another
 // neighbor. The marker would make this one delete the routes of those prefixes that it has retained.
-func (n *neighbor) runAfterLateInput(family route.Family, allowEndOfRIB func()) {
+func (n *neighbor) allowEndOfRIBAfterLateInput(stream *rib.Stream, family route.Family) {
 	var pending []<-chan struct{}
 	for address, input := range n.active.takeover.lateInputs {
 		if finished := input.GetFinished(family); finished != nil && address != n.address {
@@ -64,7 +64,10 @@ func (n *neighbor) runAfterLateInput(family route.Family, allowEndOfRIB func()) 
 		}
 	}
 	if len(pending) == 0 {
-		allowEndOfRIB()
+		stream.AllowEndOfRIB(family)
+		return
+	}
+	if n.waitingStreams[family].Swap(stream) == stream { // A recovery repeats the call at each step.
 		return
 	}
 	go func() {
@@ -77,7 +80,7 @@ func (n *neighbor) runAfterLateInput(family route.Family, allowEndOfRIB func()) 
 			}
 		}
 		if n.active.ctx.Err() == nil {
-			allowEndOfRIB()
+			stream.AllowEndOfRIB(family)
 		}
 	}()
 }

@@ -44,6 +44,8 @@ type neighbor struct {
 	hasAdoptedPaths route.FamilySet
 	// sweeps is nil, or is closed when the last goroutine of finishSweep ends.
 	sweeps [route.FamilyCount]chan struct{}
+	// waitingStreams holds the last stream whose End-of-RIB has waited for late input.
+	waitingStreams [route.FamilyCount]atomic.Pointer[rib.Stream]
 	// open is the OPEN of the current settings, without the R and F bits.
 	open atomic.Pointer[bgp.Open]
 	// bfdFailureCount counts the failures of the last link that peer was given.

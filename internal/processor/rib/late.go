@@ -9,8 +9,10 @@ import (
 // LateInput belongs to a continued connection whose card has yet to deliver the input that the standby lacks.
 // The previous processor may have applied that input. Selection from the older paths would undo it, so each
 // prefix that it may have changed keeps the source that it has on the cards until Finish, or until that source is lost.
+// Like an unresolved entry, it keeps that source through a commit too.
 type LateInput struct {
 	neighbor *Neighbor
+	stream   *Stream
 	// The selection lock guards ids.
 	ids [route.FamilyCount][]uint32
 	// finished is nil for a family without ids after the promotion, and is closed when they are released.
@@ -18,7 +20,19 @@ type LateInput struct {
 }
 
 // NewLateInput returns an element for Promotion.LateInputs.
-func (n *Neighbor) NewLateInput() *LateInput { return &LateInput{neighbor: n} }
+func (n *Neighbor) NewLateInput() *LateInput {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return &LateInput{neighbor: n, stream: n.stream}
+}
+
+// isSuperseded reports whether the connection has ended, and a later one has announced or withdrawn the prefix id.
+func (l *LateInput) isSuperseded(family route.Family, id uint32) bool {
+	in := l.neighbor.received[family]
+	in.mutex.RLock()
+	defer in.mutex.RUnlock()
+	return l.stream.isClosed() && in.refreshed.Has(id)
+}
 
 // Finish follows the import of the input. The selection is asynchronous.
 func (l *LateInput) Finish() { l.FinishFamilies(route.Families[:]...) }
@@ -31,7 +45,7 @@ func (l *LateInput) FinishFamilies(families ...route.Family) {
 		for _, family := range families {
 			t := r.tables[family]
 			for _, id := range l.ids[family] {
-				delete(t.lateSources, id)
+				delete(t.lateInputs, id)
 				if id < t.index.GetIDLimit() {
 					t.markDirty(id)
 				}
@@ -66,10 +80,10 @@ func (t *table) deferToLateInput(id uint32, lateInputs []*LateInput) bool {
 				late.finished[t.family] = make(chan struct{})
 			}
 			late.ids[t.family] = append(late.ids[t.family], id)
-			if t.lateSources == nil {
-				t.lateSources = map[uint32]route.SourceID{}
+			if t.lateInputs == nil {
+				t.lateInputs = map[uint32]*LateInput{}
 			}
-			t.lateSources[id] = source
+			t.lateInputs[id] = late
 			t.markDirty(id) // Its backup port may have changed.
 			return true
 		}
@@ -81,10 +95,11 @@ func (t *table) deferToLateInput(id uint32, lateInputs []*LateInput) bool {
 // It has then updated the backup port, or has installed another neighbor's path for a prefix without an entry.
 func (w *worker) keepLateEntry(item *selectionItem, result *rowDecision, rowIndex int) bool {
 	t, entry := w.table, &item.state.entry
-	source, isLate := t.lateSources[item.id]
-	if !isLate || t.outdated.Has(item.id) || item.state.flags.has(flagUnresolved) || item.state.localPort != route.NoPort {
+	late := t.lateInputs[item.id]
+	if late == nil || item.state.flags.has(flagUnresolved) || item.state.localPort != route.NoPort || late.isSuperseded(t.family, item.id) {
 		return false
 	}
+	source := late.neighbor.source
 	prefersLatePath := result.best != nil && result.best.view.neighbor.source == source
 	switch {
 	case entry.Source == route.NoSource && prefersLatePath:

@@ -58,6 +58,9 @@ func (out *adjRIBOut) confirmWatermark(watermark Watermark, lost *bitset.Set) er
 	if watermark.Revision < progress.watermark.Revision {
 		return fmt.Errorf("the watermark has revision %d, expected at least %d", watermark.Revision, progress.watermark.Revision)
 	}
+	for priority := range priorityCount {
+		out.spillQueue(priority, 0) // Its routes were read before the late input, and may be older than the neighbor's.
+	}
 	if !progress.isCoveredBy(watermark) {
 		out.scheduleTable()
 	}
