@@ -96,6 +96,10 @@ func (f *follower) receiveOwed(payload []byte) error {
 	if err := json.Unmarshal(payload, &received); err != nil {
 		return fmt.Errorf("decode the owed prefixes: %w", err)
 	}
+	if removed := f.findRemoved(received.Log, received.RecordCount); removed != nil {
+		removed.owedSequence = received.Sequence // It is owed only the Cease.
+		return nil
+	}
 	held := f.findFollowed(received.Log, received.RecordCount)
 	if held == nil {
 		return nil
