@@ -22,6 +22,7 @@ import (
 	"nsfr/internal/processor/importguard"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/rpki"
 	"nsfr/internal/testutil"
 	"nsfr/internal/wire/route"
 )
@@ -170,6 +171,7 @@ func (s *schedule) startProcessor(slot int) {
 		viewChanged: wait.NewSignal(), configFailed: wait.NewSignal(),
 	}}
 	close(p.roleEnded)
+	p.rpki = rpki.NewService(rpki.Options{Logger: p.logger})
 	p.guard, _ = importguard.Open(nil, 0) // It fails only with a file.
 	p.standby = replication.Standby{
 		Endpoint: endpoint, Logger: p.logger, GetFatalNeighbor: p.getFatalNeighbor,
