@@ -22,7 +22,11 @@ const crashQueryTimeout = time.Second
 // addDiagnosticRoutes serves the files about one process, so that a client needs no access to its machine.
 func (s *server) addDiagnosticRoutes(options ServerOptions) {
 	handleQuery(s, "GET /v1/crashes", func(*http.Request) ([]crashreport.Report, error) {
-		return crashreport.Load(filepath.Dir(filepath.Clean(options.StateDirectory)), options.Member.String())
+		process := options.Member.String()
+		if options.Chassis.HasMachines() && (options.Member.IsProcessor() || options.Member.Slot() == 0) {
+			process = "" // It speaks for the supervisor of its machine too.
+		}
+		return crashreport.Load(filepath.Dir(filepath.Clean(options.StateDirectory)), process)
 	})
 	handleDump(s, "GET /v1/log", "text/plain", func(_ *http.Request, writer io.Writer) error {
 		err := logqueue.CopyTail(writer, options.StateDirectory)

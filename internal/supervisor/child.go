@@ -15,6 +15,7 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/platform/crashreport"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/platform/watchdog"
@@ -58,8 +59,9 @@ type child struct {
 	// hadUnreadableDisk is set if the supervisor's start could not tell from the disk whether the process runs.
 	hadUnreadableDisk bool
 
-	// exit and executable belong to the goroutine of supervise.
-	exit exitCause
+	// exit, output and executable belong to the goroutine of supervise.
+	exit   exitCause
+	output *crashreport.Output
 	// executable is that of the latest process. It is nil before the first, unless the router was already running.
 	executable *executable
 
@@ -128,10 +130,15 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 	}
 	c.logger.Info("process adopted", "pid", pid)
 	c.exit = exitCause{}
+	c.sampleOOMKills()
+	output := crashreport.FindOutput(pid)
+	defer output.Close()
 	_, _ = c.history.addProcess(nil) // Only a reselection can fail.
 	defer c.history.removeProcess()
 	c.monitor(processContext, process)
 	if ctx.Err() == nil {
+		c.sampleOOMKills()
+		c.reportExit(ctx, pid, nil, output)
 		if vote, err := redundancy.ReadVote(c.directory); err == nil {
 			c.ownVote, c.voteAtExit = &vote, &vote
 		}
@@ -152,6 +159,7 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 	if err == nil {
 		defer c.history.removeProcess()
 		command, err = c.start(history)
+		defer c.output.Close()
 	}
 	if err != nil {
 		c.logger.Error("process cannot start", "error", err)
@@ -177,7 +185,11 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 	}
 	exitError, hasFailed := errors.AsType[*exec.ExitError](err)
 	wasKilled := hasFailed && exitError.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL
-	c.exit.isExternal = wasKilled && (!c.exit.wasStuck || c.exit.wasStopped) && !c.sampleOOMKills()
+	mayFollowOOMKill := c.sampleOOMKills()
+	c.exit.isExternal = wasKilled && (!c.exit.wasStuck || c.exit.wasStopped) && !mayFollowOOMKill
+	if hasFailed && ctx.Err() == nil {
+		c.reportExit(ctx, command.Process.Pid, new(exitError.Sys().(syscall.WaitStatus)), c.output)
+	}
 	return wasKilled || time.Since(startTime) >= stableUptime
 }
 
@@ -218,6 +230,9 @@ func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
 	}
 	if err := passConfigHistory(command, history); err != nil {
 		return nil, err
+	}
+	if c.output, err = crashreport.AttachOutput(command); err != nil {
+		c.logger.Warn("a crash report of the process will have no stack", "error", err)
 	}
 	command.Stdout, command.Stderr = log, log
 	forkMutex.Lock()
