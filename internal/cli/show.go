@@ -28,6 +28,7 @@ func newShowCommand() *cobra.Command {
 		newShowBFDCommand(),
 		newShowBMPCommand(),
 		newShowCardsCommand(),
+		newShowDrainCommand(),
 		newShowRedundancyCommand(),
 		newShowProcessesCommand(),
 		newShowCrashesCommand(),

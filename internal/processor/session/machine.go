@@ -120,7 +120,7 @@ func (m *machine) getState() State {
 		return StateOpenConfirm
 	case len(m.handshakes) > 0 && !m.isBlockedByLink():
 		return StateOpenSent
-	case m.link != LinkUp || m.now.Before(m.retry.idleUntil):
+	case m.link != LinkUp || m.config.IsDisabled || m.now.Before(m.retry.idleUntil):
 		return StateIdle
 	case m.retry.isDialing:
 		return StateConnect
@@ -169,11 +169,15 @@ func (m *machine) refreshRoutes() {
 }
 
 func (m *machine) reconfigure(config Config, resetReason string) {
-	m.config.Passive, m.config.GracePeriod = config.Passive, config.GracePeriod
+	m.config.Passive, m.config.GracePeriod, m.config.ShutdownMessage = config.Passive, config.GracePeriod, config.ShutdownMessage
 	if config == m.config && resetReason == "" {
 		return
 	}
-	m.resetSession(bgp.ConfigurationChange, cmp.Or(resetReason, "session parameters changed"))
+	code, data := bgp.ConfigurationChange, []byte(nil)
+	if config.IsDisabled {
+		code, data = bgp.AdministrativeShutdown, append([]byte{byte(len(config.ShutdownMessage))}, config.ShutdownMessage...)
+	}
+	m.resetSession(code, cmp.Or(resetReason, "session parameters changed"), data...)
 	m.config = config
 	m.retry.restart(m.now.Add(minRetryDelay))
 }

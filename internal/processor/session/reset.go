@@ -90,9 +90,9 @@ func (m *machine) restartConnection(reason string) {
 }
 
 // resetSession closes every connection with a Cease and deletes all routes.
-func (m *machine) resetSession(code bgp.ErrorCode, reason string) {
+func (m *machine) resetSession(code bgp.ErrorCode, reason string, data ...byte) {
 	for len(m.handshakes) > 0 {
-		m.endConnection(m.handshakes[0], termination{reason: reason, sent: bgp.NewNotification(code), isHard: true})
+		m.endConnection(m.handshakes[0], termination{reason: reason, sent: bgp.NewNotification(code, data...), isHard: true})
 	}
 	m.flushSession(reason)
 }
