@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"nsfr/internal/api"
 	"nsfr/internal/lab/deployed"
 	"nsfr/internal/lab/runner"
 	"nsfr/internal/platform/wait"
@@ -190,32 +189,32 @@ func (d *deployedRun) injectFaults(ctx context.Context) (counts deployed.Disturb
 	return counts, err
 }
 
-// waitForStandby returns the state of an active processor whose standby is loaded.
-// Without disturbances it also waits until every session is protected.
-func (d *deployedRun) waitForStandby(ctx context.Context) (status api.Redundancy, err error) {
-	err = wait.Poll(ctx, statusPollInterval, func() (err error) {
-		if !d.isDisturbed {
-			status, err = d.GetEdge().GetReadyStatus(ctx)
-			return err
+// checkStandbyLoaded fails until the standby has the tables of the sessions that no disturbance ends.
+// Without disturbances the router must be ready.
+func (d *deployedRun) checkStandbyLoaded(ctx context.Context) error {
+	if !d.isDisturbed {
+		_, err := d.GetEdge().GetReadyStatus(ctx)
+		return err
+	}
+	status, err := d.GetEdge().Client.GetRedundancy(ctx)
+	for _, session := range status.UnprotectedSessions {
+		if status.NonstopRouting && !d.IsUnstable(session.Neighbor) {
+			return fmt.Errorf("neighbor %s: %s", session.Neighbor, session.Reason)
 		}
-		if status, err = d.GetEdge().Client.GetRedundancy(ctx); err != nil {
-			return err
-		}
-		return checkStandbySynchronized(status)
-	})
-	return status, err
+	}
+	return cmp.Or(err, checkStandbySynchronized(status))
 }
 
 func (d *deployedRun) injectFault(ctx context.Context, kind faultKind) error {
-	if _, err := d.waitForStandby(ctx); err != nil {
+	if err := wait.Poll(ctx, statusPollInterval, func() error { return d.checkStandbyLoaded(ctx) }); err != nil {
 		return fmt.Errorf("wait for a standby: %w", err)
 	}
 	if err := wait.Sleep(ctx, time.Duration(d.random.Int64N(int64(maxFaultDelay)))); err != nil {
 		return err
 	}
-	status, err := d.waitForStandby(ctx)
+	status, err := d.GetEdge().Client.FindActive(ctx)
 	if err != nil {
-		return fmt.Errorf("wait for a standby: %w", err)
+		return err
 	}
 	pid, err := d.GetEdge().FindProcessor(status.Slot)
 	if err != nil {

@@ -111,6 +111,13 @@ func (n *Network) ListStableSpeakers() []*emulator.Speaker {
 	return n.listSpeakers()[:len(n.neighbors)-AddedFeedCount]
 }
 
+// IsUnstable reports whether address is that of a neighbor whose session the disturbances end.
+func (n *Network) IsUnstable(address netip.Addr) bool {
+	return slices.ContainsFunc(n.neighbors, func(candidate *neighbor) bool {
+		return candidate.isUnstable && candidate.speaker.GetConfig().Local.Addr() == address
+	})
+}
+
 func (n *Network) listSpeakers() (speakers []*emulator.Speaker) {
 	for _, listed := range n.neighbors {
 		speakers = append(speakers, listed.speaker)

@@ -66,7 +66,7 @@ type connection struct {
 	mutex sync.Mutex
 	// attached is nil between two processors, and after terminate.
 	attached *attachment
-	// epoch is that of the latest attachment.
+	// epoch is that of the latest attachment, which a reoffered socket had as another connection.
 	epoch fabric.Epoch
 	// changed is signaled when attached or isEnding changes.
 	changed  *sync.Cond
@@ -74,6 +74,7 @@ type connection struct {
 	// isDeliveryRequired is requiresDelivery of the NOTIFICATION that ends the connection.
 	isDeliveryRequired bool
 	input              inputLog
+	opening            opening
 	// isUnprotected is set if no successor will continue the connection, although input is retained.
 	isUnprotected bool
 	// These three are those of cardlink.RelayStatus. watermark is nil until a processor has sent one.
@@ -136,10 +137,19 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	go c.relayOutput(c.attached)
 	go func() {
 		c.relayInput(r.newInputPacing(c))
+		var next *connection
+		if c.isReoffered() {
+			next = c.newNextConnection()
+		}
 		<-c.ctx.Done()
 		c.history.recordEnd(c)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
+		if next != nil && r.held[neighbor.Address] == nil && neighbor.isCompatible(r.neighbors[neighbor.Address]) {
+			r.hold(next)
+		} else if next != nil {
+			next.close()
+		}
 		delete(r.connections, c.id)
 		r.keepEndedInput(c)
 		r.announceChange()
@@ -232,8 +242,12 @@ func (c *connection) endIfOrphaned() {
 }
 
 // endUnderCurrentSettings resets c, which starts a graceful restart. If a commit has removed the neighbor or
-// changed its session settings, it sends the Cease that the lost processor owed instead. It requires mutex.
+// changed its session settings, it sends the Cease that the lost processor owed instead. An unconfirmed
+// handshake goes to the next processor. It requires mutex.
 func (c *connection) endUnderCurrentSettings() {
+	if c.reoffer() {
+		return
+	}
 	configured := c.configured.Load()
 	if c.isEnding || c.parameters == nil || c.neighbor.isCompatible(*configured) && !c.hasOutdatedHash() &&
 		(configured.SettingsHash == 0 || configured.SettingsHash == c.parameters.SettingsHash) {

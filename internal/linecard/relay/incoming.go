@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/tcp"
 )
 
@@ -19,14 +20,17 @@ const refusalTimeout = time.Second
 
 var (
 	errUnknownSource = errors.New("no single neighbor has this source address")
+	errDropped       = errors.New("the processor has dropped the connection in its handshake")
 	errAbandoned     = errors.New("the neighbor has closed the connection")
 )
 
-// heldConnection is an accepted connection that no processor has taken yet.
+// heldConnection is an accepted or reoffered connection that no processor has taken yet.
 type heldConnection struct {
 	*connection
 	// cancel ends the handover.
 	cancel context.CancelFunc
+	// isReused is set if an earlier connection had the socket.
+	isReused bool
 	// isClaimed is set by whichever of serveHeld and a revocation takes the connection.
 	isClaimed atomic.Bool
 }
@@ -53,11 +57,16 @@ func (r *Relay) acceptConnection(source *listener, neighborSide tcp.Conn) (Neigh
 	if earlier := r.held[neighbor.Address]; earlier != nil {
 		earlier.cancel()
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	held := &heldConnection{connection: newConnection(neighbor, neighborSide), cancel: cancel}
-	r.held[neighbor.Address] = held
-	go r.serveHeld(ctx, held)
+	r.hold(newConnection(neighbor, neighborSide))
 	return neighbor, nil
+}
+
+// hold requires mutex.
+func (r *Relay) hold(c *connection) {
+	ctx, cancel := context.WithCancel(context.Background())
+	held := &heldConnection{connection: c, cancel: cancel, isReused: c.epoch != fabric.Epoch{}}
+	r.held[c.neighbor.Address] = held
+	go r.serveHeld(ctx, held)
 }
 
 func getEndpoint(address *net.TCPAddr) netip.AddrPort {
@@ -82,7 +91,7 @@ func (r *Relay) serveHeld(ctx context.Context, held *heldConnection) {
 	}
 	if err != nil {
 		r.logger.Debug("incoming BGP connection closed", "neighbor", held.neighbor.Address, "reason", err)
-		held.close() // Nothing was written to it.
+		held.close()
 		return
 	}
 	r.startConnection(owner, held.connection, processorSide)
@@ -119,6 +128,9 @@ func (r *Relay) offerToProcessor(ctx context.Context, current *term, held *heldC
 	// The OPEN in an abandoned connection could replace a working session.
 	if !isEstablished(held.neighborSide) {
 		return nil, errAbandoned
+	}
+	if current.epoch == held.epoch {
+		return nil, errDropped
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -17,7 +17,9 @@ func (c *connection) relayInput(pacing readPacing) {
 		space := buffer.GetFreeSpace()
 		byteCount, err := c.readAhead.read(reader, space[:min(len(space), pacing.getReadSize())])
 		c.noteInput(space[:max(byteCount, 0)])
-		if err != nil {
+		if err != nil && c.isReoffered() {
+			break
+		} else if err != nil {
 			c.history.recordSocketError(c.id, err)
 			c.history.recordClose(c.id)
 			c.recordEndOfInput(err)
@@ -29,13 +31,16 @@ func (c *connection) relayInput(pacing readPacing) {
 		pacing.waitForBytes(byteCount)
 	}
 	reader.stopDelaying()
-	c.discardInput()
+	if !c.isReoffered() {
+		c.discardInput()
+	}
 }
 
 // forwardInput blocks while no processor reads, and reports false once c is ending.
 func (c *connection) forwardInput(input []byte) bool {
 	c.mutex.Lock()
 	c.input.append(input)
+	c.opening.addInput(input)
 	receiver, hasRoom := c.attached, c.isProtected() && c.input.retained.Len() < maxUnattendedInput
 	c.mutex.Unlock()
 	if receiver != nil {

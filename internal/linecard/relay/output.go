@@ -45,15 +45,16 @@ func (c *connection) relayOutput(sender *attachment) {
 	c.mutex.Lock()
 	isAttached, isEstablished := c.attached == sender, c.parameters != nil
 	isProtected := c.isProtected()
-	if isAttached && isEstablished {
+	switch {
+	case !isAttached:
+	case isEstablished:
 		c.awaitResumption()
-	} else if isAttached && isProtected {
+	case isProtected:
 		c.detach()
+	case !c.reoffer() && c.beginTerminationLocked(nil):
+		go c.finishTermination(nil) // The last message of a handshake may be a NOTIFICATION.
 	}
 	c.mutex.Unlock()
-	if isAttached && !isEstablished && !isProtected {
-		c.terminate(nil) // The last message of a handshake may be a NOTIFICATION.
-	}
 }
 
 // forwardOutput writes the whole messages at the start of output and returns
@@ -66,7 +67,7 @@ func (c *connection) forwardOutput(sender *attachment, output []byte) (int, erro
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	if !c.acceptOutput(sender, parsed) {
+	if !c.acceptOutput(sender, &parsed) {
 		return 0, errFenced
 	}
 	c.writeAndLog(parsed.messages)
@@ -127,11 +128,16 @@ func (p *parsedOutput) noteEndOfRIB(message []byte) {
 	}
 }
 
-// acceptOutput applies the control messages, unless sender has been fenced.
-func (c *connection) acceptOutput(sender *attachment, parsed parsedOutput) bool {
+// acceptOutput applies the control messages, unless sender has been fenced. It removes an OPEN that the neighbor has.
+func (c *connection) acceptOutput(sender *attachment, parsed *parsedOutput) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.attached != sender {
+		return false
+	}
+	var isConsistent bool
+	if parsed.messages, isConsistent = c.opening.filterOutput(parsed.messages); !isConsistent {
+		c.abortLocked()
 		return false
 	}
 	c.lastAcceptTime, sender.outputOffset = time.Now(), sender.outputOffset+uint64(parsed.size)

@@ -126,7 +126,12 @@ func (r *Relay) sendRevocation(ctx context.Context, neighborSide tcp.Conn, neigh
 }
 
 // claim takes the connection out of its handover. It returns nil if h is nil or a processor has it.
+// It ends a reoffered connection instead, whose handshake has begun.
 func (h *heldConnection) claim() tcp.Conn {
+	if h != nil && h.isReused {
+		h.cancel()
+		return nil
+	}
 	if h == nil || !h.isClaimed.CompareAndSwap(false, true) {
 		return nil
 	}

@@ -139,10 +139,11 @@ func (c *connection) startStream(stream Stream) {
 }
 
 // terminate ends the connection for the neighbor too. The notification of an
-// established one overtakes the queued output, where the socket can do that.
+// established one overtakes the queued output, where the socket can do that. A handshake
+// that is only closed would go to the next processor.
 func (c *connection) terminate(notification *bgp.Notification) {
 	terminator, canTerminate := c.relay.(Terminator)
-	if !canTerminate || c.stream == nil {
+	if !canTerminate || c.stream == nil && notification != nil {
 		c.close(notification)
 		c.confirmation.Close(nil)
 		return
