@@ -87,6 +87,7 @@ func newBenchmarkCommand(name, summary string, run benchmarkFunction) *cobra.Com
 	var options bench.Options
 	command := &cobra.Command{Use: name, Short: summary, Args: acceptArguments(0, 0)}
 	flags := command.Flags()
+	flags.TextVar(&options.BMPStation, "bmp-station", options.BMPStation, "`endpoint` of a running BMP station, which gets both views")
 	flags.IntVar(&options.NeighborCount, "neighbors", 60, "number of eBGP neighbors")
 	flags.IntVar(&options.PartialFeedCount, "partial-feeds", 0, "number of neighbors that announce only 2% of the table; a typical edge has 56")
 	flags.IntVar(&options.NoGracefulRestartCount, "no-graceful-restart-neighbors", 0, "number of neighbors that lack graceful restart")

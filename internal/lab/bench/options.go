@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strings"
@@ -43,6 +44,8 @@ type Options struct {
 	NoGracefulRestartCount int `json:"no_graceful_restart_neighbor_count"`
 	// DisableNonstopRouting leaves the router with graceful restart alone.
 	DisableNonstopRouting bool `json:"nonstop_routing_disabled"`
+	// BMPStation, if valid, is sent the pre-policy and the post-policy routes.
+	BMPStation netip.AddrPort `json:"bmp_station,omitzero"`
 	// Workload.Seed also determines churn and probes.
 	Workload workload.Spec  `json:"workload"`
 	Style    workload.Style `json:"feed_style"`

@@ -36,6 +36,9 @@ func (o *Options) buildTopology() (*topology.File, error) {
 		file.NonstopRouting = new(false)
 	}
 	router := topology.RouterSpec{Name: routerName}
+	if o.BMPStation.IsValid() {
+		router.BMP.Stations = []config.Station{{Address: o.BMPStation, Monitor: []config.RouteView{config.PrePolicy, config.PostPolicy}}}
+	}
 	for index := range o.NeighborCount {
 		group := topology.NeighborGroup{
 			Name:    fmt.Sprintf("transit%d", index),

@@ -47,6 +47,7 @@ type RouterSpec struct {
 	NonstopRouting  *bool           `yaml:"nonstop_routing,omitempty"`
 	Neighbors       []NeighborGroup `yaml:"neighbors,omitempty"`
 	Routes          []RouteSpec     `yaml:"routes,omitempty"`
+	BMP             config.BMP      `yaml:"bmp,omitempty"`
 	// Proxied sends all fabric traffic through the lab, so that faults can cut it.
 	Proxied bool `yaml:"proxied,omitempty"`
 	// PipedLog sends the logs of all processes through one pipe, so that a fault can block it.

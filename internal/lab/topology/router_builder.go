@@ -58,6 +58,7 @@ func newRouterBuilder(topology *Topology, spec *RouterSpec, allocator *allocator
 				GracePeriod:        topology.GracePeriod,
 				SilenceTimeout:     file.SilenceTimeout,
 			},
+			BMP:         spec.BMP,
 			PrefixLists: file.PrefixLists,
 			Policies:    file.Policies,
 		},
