@@ -316,7 +316,7 @@ func (r *Replica) applyChanges(changes Changes, annotations Annotations, isExpir
 			expired.removals = expired.removals.appendValue(prefix, 0)
 		case value != 0 && isExpired(prefix.Family, entry):
 			expired.replacements = expired.replacements.appendValue(prefix, 0)
-		case value == 0:
+		case value == 0 && !entry.IsIGPRoute():
 			r.removalLog.addRemoval(removal{prefix, entry.Source, r.position.GetNext()})
 		}
 		if entry.Source != next.Source || entry.Port != next.Port {

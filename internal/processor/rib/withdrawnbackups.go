@@ -13,6 +13,7 @@ func (r *RIB) RemoveWithdrawnBackups(family route.Family) {
 	t := r.tables[family]
 	r.selector.addBarrier(func() {
 		topology := r.topology.Load()
+		loopbackPort := topology.findLoopbackPort(family)
 		for port, withdrawnIDs := range t.findWithdrawnBackups() {
 			var loadedIDs []uint32
 			for _, id := range withdrawnIDs {
@@ -23,7 +24,7 @@ func (r *RIB) RemoveWithdrawnBackups(family route.Family) {
 					r.selector.wake.Notify()
 				}
 			}
-			t.removeBackups(loadedIDs, func(backup route.PortID) bool { return int(topology.getSupplyingPort(backup)) == port })
+			t.removeBackups(loadedIDs, func(backup route.PortID) bool { return int(topology.getBackupOwner(backup, loopbackPort)) == port })
 		}
 	})
 }
@@ -36,11 +37,12 @@ func (t *table) findWithdrawnBackups() (idsByPort [][]uint32) {
 	}
 	topology := t.rib.topology.Load()
 	idsByPort = make([][]uint32, min(len(topology.ports), int(route.FirstRecursiveNextHop)))
+	loopbackPort := topology.findLoopbackPort(t.family)
 	var backups []route.PortID
 	for id := range t.index.GetIDLimit() {
 		backups = topology.appendBackups(backups[:0], t.states.At(id).entry)
 		for _, backup := range backups {
-			if port := topology.getSupplyingPort(backup); port >= route.FirstPort && int(port) < len(idsByPort) {
+			if port := topology.getBackupOwner(backup, loopbackPort); port >= route.FirstPort && int(port) < len(idsByPort) {
 				idsByPort[port] = append(idsByPort[port], id)
 			}
 		}
@@ -71,6 +73,24 @@ func (t *table) findWithdrawnBackups() (idsByPort [][]uint32) {
 		}
 	}
 	return idsByPort
+}
+
+// findLoopbackPort returns the port that all loopback neighbors have, or route.NoPort without one.
+func (t *topology) findLoopbackPort(family route.Family) route.PortID {
+	for neighbor := range t.iterateNeighbors {
+		if rules := neighbor.received[family].rules; rules.isLoopback {
+			return rules.port
+		}
+	}
+	return route.NoPort
+}
+
+// getBackupOwner returns the port of the neighbors that can supply backup.
+func (t *topology) getBackupOwner(backup, loopbackPort route.PortID) route.PortID {
+	if backup.IsRecursive() {
+		return loopbackPort
+	}
+	return t.getSupplyingPort(backup)
 }
 
 // mayUseOtherHosts reports whether the neighbor is known to send the next hops of other hosts on its subnet.
