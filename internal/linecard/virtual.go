@@ -1,6 +1,7 @@
 package linecard
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/linecard/relay"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/isis"
 )
 
 // VirtualHooks connect a VirtualCard to the simulator.
@@ -24,6 +26,9 @@ type VirtualHooks struct {
 	OnApply func()
 	// IsLinkDown stands for the link watcher.
 	IsLinkDown func(portName string) bool
+	// GetAdjacency and SendPDU stand for the circuits of the ports with IS-IS.
+	GetAdjacency func(portName string) isis.Adjacency
+	SendPDU      func(cardlink.PDU)
 }
 
 // VirtualCard is a line card for the simulator (docs/simulator.md). It has the real node, FIB server and relay.
@@ -42,6 +47,9 @@ type VirtualStatus struct {
 	FenceEpoch fabric.Epoch
 	Position   fib.Position
 	Entries    []api.FIBEntry
+	// Resolutions lists the recursive next hops that have a path.
+	Resolutions []api.ISISRoute
+	Anchors     fib.Anchors
 }
 
 // OpenVirtual opens the card's fabric endpoint.
@@ -58,7 +66,7 @@ func OpenVirtual(options Options, hooks VirtualHooks) (*VirtualCard, error) {
 	c.view.Store(&redundancy.View{})
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
-		Relay: c.relay, Endpoint: endpoint, OnApply: hooks.OnApply, SetAnchors: c.setAnchors,
+		Relay: c.relay, Endpoint: endpoint, OnApply: hooks.OnApply, SetAnchors: c.setAnchors, SendPDU: hooks.SendPDU,
 	})
 	endpoint.Handle(fabric.ServiceCardControl, c.server.Serve)
 	endpoint.Handle(fabric.ServiceProcessorLoss, c.server.ServeLossInterval)
@@ -105,7 +113,11 @@ func (v *VirtualCard) runControlLoop(ctx context.Context) error {
 		}
 		var states []cardlink.PortState
 		for _, port := range settings.Ports {
-			if port.Card == c.slot {
+			switch {
+			case port.Card != c.slot || port.IsLoopback:
+			case port.HasAdjacency():
+				states = append(states, cardlink.PortState{Name: port.Name, Adjacency: v.hooks.GetAdjacency(port.Name)})
+			default:
 				states = append(states, cardlink.PortState{Name: port.Name, Down: port.Disabled || v.hooks.IsLinkDown(port.Name)})
 			}
 		}
@@ -119,11 +131,30 @@ func (v *VirtualCard) runControlLoop(ctx context.Context) error {
 // NotifyLinkChange makes the card call IsLinkDown again.
 func (v *VirtualCard) NotifyLinkChange() { v.card.wakeup.Notify() }
 
+// ReceivePDU passes an LSP or SNP of a port to the processor. It does not block.
+func (v *VirtualCard) ReceivePDU(portName string, data []byte) {
+	for _, port := range cmp.Or(v.card.settings.Load(), &cardlink.Settings{}).Ports {
+		if port.Name == portName {
+			v.card.server.ReportPDU(cardlink.PDU{Port: port.ID, Data: data})
+		}
+	}
+}
+
 // GetStatus looks up prefixes as forwarding would.
 func (v *VirtualCard) GetStatus(prefixes []netip.Prefix) VirtualStatus {
 	c := v.card
-	return VirtualStatus{
+	status := VirtualStatus{
 		HasSettings: c.settings.Load() != nil, FenceEpoch: c.view.Load().Epoch,
 		Position: c.replica.GetStatus().Position, Entries: c.LookupFIBBatch(prefixes),
 	}
+	if status.HasSettings && c.settings.Load().ISIS.IsEnabled() {
+		directory := c.replica.GetDirectory()
+		status.Anchors = directory.Anchors
+		for _, hop := range c.replica.ListNextHops() {
+			if len(hop.Paths) > 0 {
+				status.Resolutions = append(status.Resolutions, api.DescribeNextHop(hop, directory.Ports))
+			}
+		}
+	}
+	return status
 }

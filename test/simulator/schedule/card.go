@@ -102,6 +102,7 @@ func (c *cardMember) checkSample(status *linecard.VirtualStatus) {
 	if !status.HasSettings {
 		return
 	}
+	c.checkBackboneSample(status)
 	if c.entries == nil {
 		c.entries = slices.Repeat([]entry{{model.NoSource, model.NoSource}}, c.prefixCount)
 	}
@@ -129,7 +130,7 @@ func (c *cardMember) checkEntry(prefix int, installed entry) {
 	var check string
 	switch {
 	case c.model.ExplainEntry(prefix, installed.best, cursor, expiryHorizon):
-		if c.model.ExplainBackup(prefix, installed.backup, expiryHorizon) {
+		if c.explainBackup(prefix, installed.backup, expiryHorizon) {
 			return
 		}
 		check = "wrong-backup"

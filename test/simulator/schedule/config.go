@@ -38,11 +38,11 @@ func findNeighborIndex(address netip.Addr) int { return int(address.As4()[2]) - 
 
 func getCardSlot(neighborIndex int) int { return neighborIndex % cardCount }
 
-// findPortIndex returns the neighbor on a port, or model.NoSource for the empty name.
+// findPortIndex returns the neighbor on a port or behind a recursive one, or model.NoSource for the empty name.
 func findPortIndex(name string) int {
 	index, err := strconv.Atoi(strings.TrimPrefix(name, "port-"))
 	if err != nil {
-		return model.NoSource
+		return findLoopbackIndex(name)
 	}
 	return index
 }
@@ -74,15 +74,19 @@ func (s *schedule) formatConfig(config *model.Config) string {
 	var text, neighbors, policies strings.Builder
 	fmt.Fprintf(&text, "as: 64500\nrouter_id: 192.0.2.1\nchassis: {card_count: %d}\n", cardCount)
 	fmt.Fprintf(&text, "bgp: {nonstop_routing: %t, grace_period: %s}\nports:\n", config.NonstopRouting, s.gracePeriod)
+	s.writeIGPPorts(&text)
 	for index, session := range config.Sessions {
+		if !session.IsRemoved {
+			s.neighbors[index].writeConfig(&neighbors, &session)
+			writePolicies(&policies, index, &session)
+		}
+		if s.neighbors[index].isLoopback() {
+			continue
+		}
 		ipv4, ipv6 := getNeighborAddress(index, 0), getNeighborAddress(index, 1)
 		fmt.Fprintf(&text, "- {name: port-%d, card: %d, disabled: %t, bfd: {disabled: true}, ",
 			index, getCardSlot(index), session.IsPortDisabled)
 		fmt.Fprintf(&text, "ipv4: {address: %s, peer: %s}, ipv6: {address: '%s', peer: '%s'}}\n", ipv4.Prev(), ipv4, ipv6.Prev(), ipv6)
-		if !session.IsRemoved {
-			writeNeighbor(&neighbors, index, &session, s.neighbors[index].isDialer)
-			writePolicies(&policies, index, &session)
-		}
 	}
 	fmt.Fprintf(&text, "neighbors:\n%spolicies:\n%sprefix_lists:\n  padding: [%s le 32]\n", &neighbors, &policies, paddingRange)
 	var classes [model.ClassCount][]string
@@ -100,7 +104,7 @@ func (s *schedule) formatConfig(config *model.Config) string {
 	return text.String()
 }
 
-func writeNeighbor(text *strings.Builder, index int, session *model.Session, isPassive bool) {
+func (n *neighbor) writeConfig(text *strings.Builder, session *model.Session) {
 	families, limit := "ipv4, ipv6", 100000
 	if session.LacksIPv6 {
 		families = "ipv4"
@@ -109,8 +113,11 @@ func writeNeighbor(text *strings.Builder, index int, session *model.Session, isP
 		limit = 1 // See minPaddingCount.
 	}
 	fmt.Fprintf(text, "- {address: %s, as: %d, families: [%s], import: in-%d, export: out-%[4]d, ",
-		getNeighborAddress(index, 0), firstNeighborAS+index, families, index)
-	fmt.Fprintf(text, "hold_time: %ds, passive: %t, maximum_prefixes: %d}\n", session.HoldSeconds, isPassive, limit)
+		getNeighborAddress(n.index, 0), n.getAS(), families, n.index)
+	if n.isLoopback() {
+		text.WriteString("update_source: loopback, route_reflector_client: true, ")
+	}
+	fmt.Fprintf(text, "hold_time: %ds, passive: %t, maximum_prefixes: %d}\n", session.HoldSeconds, n.isDialer, limit)
 }
 
 func writePolicies(text *strings.Builder, index int, session *model.Session) {
@@ -132,6 +139,7 @@ func writePolicies(text *strings.Builder, index int, session *model.Session) {
 
 // commit starts a commit of next. Unless confirmTimeout is 0, the router rolls it back after that time.
 func (s *schedule) commit(next model.Config, confirmTimeout time.Duration) bool {
+	s.removeDisabledLoopbackNeighbors(&next)
 	p, text := s.getActive(), s.formatConfig(&next)
 	if p == nil || s.isCommitting || text == s.formatConfig(&s.config) {
 		return false

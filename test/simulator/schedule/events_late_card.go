@@ -36,7 +36,7 @@ func (s *schedule) crashBesideLateCard() bool {
 	}
 	// Only a continued connection can deliver its input later.
 	lacksInput := func(n *neighbor) bool {
-		return n.changeTime >= startTime || getCardSlot(n.index) == c.slot && n.connection == nil && !s.isSettled(n.changeTime)
+		return n.changeTime >= startTime || n.getCardSlot() == c.slot && n.connection == nil && !s.isSettled(n.changeTime)
 	}
 	if s.getActive() != active || !s.isNonstop() || slices.ContainsFunc(s.neighbors, lacksInput) {
 		before = status{}
@@ -67,7 +67,7 @@ func (s *schedule) crashBesideLateCard() bool {
 // by the late input, or admitted by the commit. The successor cannot tell, and omits it until the card answers.
 func (s *schedule) allowLatePathsAfterCommit(c *cardMember) {
 	for _, n := range s.neighbors {
-		if getCardSlot(n.index) == c.slot && s.model.HasUnsettledCommit() {
+		if n.getCardSlot() == c.slot && s.model.HasUnsettledCommit() {
 			n.allowFlush()
 		}
 	}

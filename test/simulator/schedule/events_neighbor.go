@@ -118,7 +118,9 @@ func (n *neighbor) failPort() bool {
 
 func (n *neighbor) setLinkDown(isDown bool) {
 	n.isLinkDown = isDown
-	if card := n.cards[getCardSlot(n.index)].card; card != nil {
+	if n.isLoopback() {
+		n.originateLSPs()
+	} else if card := n.cards[getCardSlot(n.index)].card; card != nil {
 		card.NotifyLinkChange()
 	}
 }

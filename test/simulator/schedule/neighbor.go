@@ -21,7 +21,7 @@ const (
 	idleSweepTime = 2300 * time.Millisecond
 )
 
-// neighbor is an eBGP speaker. Its connections have no latency.
+// neighbor is a BGP speaker. Its connections have no latency.
 type neighbor struct {
 	*schedule
 	index int
@@ -90,7 +90,7 @@ func (n *neighbor) run() {
 	local := netip.AddrPortFrom(getNeighborAddress(n.index, 0), bgp.Port)
 	connect := func(changeTime model.Time) (any, error) {
 		time.Sleep(min(max((n.getTime()-changeTime)/2, minDialDelay), maxDialDelay))
-		return n.network.Dial(context.Background(), local.Addr(), netip.AddrPortFrom(local.Addr().Prev(), bgp.Port))
+		return n.network.Dial(context.Background(), local.Addr(), n.getRouterEndpoint())
 	}
 	if !n.isDialer {
 		listener, _ := n.network.Listen(local) // The address is its own.
@@ -120,7 +120,7 @@ func (n *neighbor) isPresent() bool { return n.getTime() >= n.returnTime && !n.i
 func (n *neighbor) appendOpen() []byte {
 	families := route.NewFamilySet(route.IPv4, route.IPv6)
 	open := bgp.Open{
-		AS: uint32(firstNeighborAS + n.index), HoldTime: 10 * time.Minute, RouterID: getNeighborAddress(n.index, 0),
+		AS: n.getAS(), HoldTime: 10 * time.Minute, RouterID: getNeighborAddress(n.index, 0),
 		Families: families, FourByteAS: true, RouteRefresh: true,
 	}
 	if n.hasGracefulRestart {

@@ -224,7 +224,7 @@ func (n *neighbor) checkTable() {
 // checkOutage requires that the neighbor loses the routes of a router that has missed its deadline.
 func (n *neighbor) checkOutage() {
 	deadline := max(n.outageTime+n.gracePeriod, n.returnTime)
-	isReachable := !n.isLinkDown && n.isSettled(n.backlogEnd) && n.cardFaultEnds[getCardSlot(n.index)] < n.outageTime
+	isReachable := !n.isLinkDown && n.isSettled(n.backlogEnd) && n.cardFaultEnds[n.getCardSlot()] < n.outageTime
 	if n.outageTime != 0 && n.getTime() > deadline+expiryTolerance && isReachable && n.hasRoutes() &&
 		(n.connection != nil || n.isHelping) {
 		n.report("retained-routes", "neighbor %d keeps the routes of a router that has had no session since %s", n.index, n.outageTime)

@@ -84,6 +84,9 @@ func (n *neighbor) drawPath() model.Path {
 func (n *neighbor) appendAnnouncement(path model.Path, announced []route.Prefix) []byte {
 	asPath := slices.Repeat([]uint32{uint32(firstNeighborAS + n.index)}, path.Length)
 	attributes := bgp.Attributes{ASPath: bgp.AppendASSequence(nil, asPath...)}
+	if n.isLoopback() {
+		attributes.SetLocalPreference(100)
+	}
 	attributes.Communities = binary.BigEndian.AppendUint32(nil, sourceCommunity<<16|uint32(n.index))
 	attributes.Communities = binary.BigEndian.AppendUint32(attributes.Communities, versionCommunity<<16|uint32(path.Version))
 	nextHop := getNeighborAddress(n.index, int(announced[0].Family))

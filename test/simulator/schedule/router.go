@@ -13,12 +13,14 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
 	"nsfr/internal/linecard"
 	"nsfr/internal/platform/tcp"
 	"nsfr/internal/processor"
+	"nsfr/internal/wire/isis"
 	"nsfr/test/simulator/model"
 	"nsfr/test/simulator/virtual"
 )
@@ -147,6 +149,11 @@ func (s *schedule) startCard(slot int) {
 			s.update(func() { isDown = s.neighbors[findPortIndex(portName)].isLinkDown })
 			return isDown
 		},
+		GetAdjacency: func(string) (adjacency isis.Adjacency) {
+			s.update(func() { adjacency = s.getAdjacency(slot) })
+			return adjacency
+		},
+		SendPDU: func(pdu cardlink.PDU) { s.update(func() { s.receivePDU(pdu.Data) }) },
 	}
 	options := linecard.Options{Slot: slot, StateDirectory: directory, Chassis: chassis, Credentials: credentials, Logger: logger}
 	s.runMember(&c.member, func(ctx context.Context) error {

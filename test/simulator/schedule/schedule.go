@@ -55,6 +55,7 @@ type schedule struct {
 	router
 	configState
 	clock
+	backbone
 	neighbors []*neighbor
 	// repairs ends each fault that is in progress.
 	repairs []func()
@@ -63,6 +64,8 @@ type schedule struct {
 	lastVersion uint16
 	// focus is the neighbor that most events affect, so that its faults overlap.
 	focus *neighbor
+	// nextFaultyCard is nil, or the result of the next drawCard.
+	nextFaultyCard *cardMember
 	// lastChanges holds the paths that churn has changed most recently.
 	lastChanges []pathChange
 }
@@ -82,6 +85,8 @@ type parameters struct {
 	interruptionRate float64
 	// paddingCount is the number of rejected routes in each neighbor's table.
 	paddingCount int
+	// loopbackCount is the number of neighbors that are reached through IS-IS.
+	loopbackCount int
 }
 
 type synchronizedBuffer struct {
@@ -137,6 +142,9 @@ func (s *schedule) drawParameters() {
 	}
 	if s.drawChance(0.15) {
 		s.paddingCount += 4 * paddingBurstSize
+	}
+	if count := drawOne(s, 0, 0, 0, 0, 1, 2); s.options.IncludesKnownBugs {
+		s.loopbackCount = count
 	}
 	s.trace("parameters %+v", s.parameters)
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"testing/synctest"
@@ -146,7 +147,9 @@ func (s *schedule) drawCard() *cardMember {
 	if s.hasCardFault() {
 		return nil
 	}
-	return drawOne(s, drawOne(s, s.cards[:]...), s.cards[getCardSlot(s.focus.index)])
+	c := cmp.Or(s.nextFaultyCard, drawOne(s, drawOne(s, s.cards[:]...), s.cards[s.focus.getCardSlot()]))
+	s.nextFaultyCard = nil
+	return c
 }
 
 // prepareCardFault precedes a fault that keeps the card from working for duration. Its sessions must survive up to timeout.
@@ -168,7 +171,9 @@ func (s *schedule) prepareCardFault(c *cardMember, duration, timeout time.Durati
 // allowCardLoss permits the router to take the card's ports down.
 func (s *schedule) allowCardLoss(slot int) {
 	for _, n := range s.neighbors {
-		if getCardSlot(n.index) == slot {
+		if n.isLoopback() {
+			n.allowAnchorLoss(slot)
+		} else if getCardSlot(n.index) == slot {
 			n.allowFlush()
 			s.model.Revive(n.index)
 		}

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"syscall"
@@ -31,4 +32,18 @@ func (n *Network) HandOff(connection tcp.Conn, name string) error {
 	target.backlog = append(target.backlog, c)
 	target.changed.Broadcast()
 	return nil
+}
+
+// ShareEndpoint stands for SO_REUSEPORT on the listeners of address. They take turns.
+func (n *Network) ShareEndpoint(address netip.AddrPort) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.sharedEndpoint = address
+}
+
+// GetPeerHost returns the host of the process that owns the other end.
+func (c *Conn) GetPeerHost() string {
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	return c.peer.owner.getHost()
 }

@@ -51,9 +51,10 @@ type Network struct {
 	processes []*Process
 	listeners []*listener
 	// connections holds the sockets that are open, or still deliver their output.
-	connections []*Conn
-	blocks      []*block
-	lastPort    uint16
+	connections    []*Conn
+	blocks         []*block
+	lastPort       uint16
+	sharedEndpoint netip.AddrPort
 }
 
 // block keeps the matching links from delivering anything.
@@ -151,10 +152,11 @@ func (p *Process) getHost() string {
 }
 
 func (n *Network) findListener(address netip.AddrPort) *listener {
-	if index := slices.IndexFunc(n.listeners, func(l *listener) bool { return l.address == address }); index >= 0 {
-		return n.listeners[index]
+	matches := slices.DeleteFunc(slices.Clone(n.listeners), func(l *listener) bool { return l.address != address })
+	if len(matches) == 0 {
+		return nil
 	}
-	return nil
+	return matches[int(n.lastPort)%len(matches)]
 }
 
 // Listen implements tcp.VirtualNetwork.
@@ -162,7 +164,7 @@ func (n *Network) Listen(local netip.AddrPort) (tcp.Listener, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	owner := n.findCaller()
-	if n.findListener(local) != nil || owner != nil && owner.isKilled {
+	if n.findListener(local) != nil && local != n.sharedEndpoint || owner != nil && owner.isKilled {
 		return nil, syscall.EADDRINUSE
 	}
 	l := &listener{network: n, owner: owner, address: local, changed: sync.NewCond(&n.mutex)}
