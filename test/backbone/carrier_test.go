@@ -166,6 +166,14 @@ func TestCarrierWithBIRDAndFRRInEveryRole(t *testing.T) {
 	}
 	requireNoLoss(flows)
 	requireEqual(t, before, c.observeFRR())
+	// FRR ignores the reverse metric in the hellos of a drained port, which tshark must decode too.
+	sessions := observeFRRSessions(c.frr)
+	runCLI(c.routers[3], "drain port link3", "Drained")
+	testbed.WaitUntil(t, "FRR has the metric of the drained link", func() bool {
+		output, _ := c.frr.RunFRRCommand("show isis database detail")
+		return strings.Contains(output, "16777214")
+	})
+	requireEqual(t, sessions, observeFRRSessions(c.frr))
 	for _, check := range checkCaptures {
 		check()
 	}

@@ -36,6 +36,7 @@ func TestDrainedCardCanBeStoppedWithoutLoss(t *testing.T) {
 
 			runCLI(p.router, "drain card 2 --wait", "0 packets/s in and 0 out")
 			p.router.WaitForTakeover(p.router.SignalActive(syscall.SIGKILL))
+			killBothProcessors(p.router)
 			p.router.Commit(p.config + "name: renamed\n")
 			runCLI(p.router, "show drain", "card 2")
 			runCLI(p.router, "drain card 2 --wait", "is already drained")

@@ -37,7 +37,7 @@ func attachToExchange(n, bridge *testbed.Namespace, host int) {
 }
 
 // startExchange connects router to a route server, whose other client is member and announces prefixes.
-func startExchange(router, member *testbed.Namespace, startServer startSpeaker, prefixes []string) (server *testbed.Namespace) {
+func startExchange(router, member *testbed.Namespace, startServer startSpeaker, prefixes []string) {
 	bridge, server := testbed.NewSwitch(router.T), testbed.NewNamespace(router.T, "rs")
 	router.AttachToSwitch("ix1", bridge)
 	attachToExchange(server, bridge, 2)
@@ -46,7 +46,6 @@ func startExchange(router, member *testbed.Namespace, startServer startSpeaker, 
 		peering{addresses: getExchangeAddresses(1), as: 64500, isClient: true},
 		peering{addresses: getExchangeAddresses(memberHost), as: 64620, isClient: true})
 	startBIRDSpeaker(member, 64620, prefixes, peering{addresses: getExchangeAddresses(2), as: 64600})
-	return server
 }
 
 func waitForEntry(router *testbed.Router, destination, port, backup string) {

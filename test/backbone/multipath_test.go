@@ -94,6 +94,9 @@ func TestParallelSessionsShareTheFlowsThroughTakeoversAndFailures(t *testing.T) 
 			}
 			p.router.WaitForTakeover(p.router.SignalActive(syscall.SIGKILL))
 			killBothProcessors(p.router)
+			p.config = editConfig(t, p.config, "maximum_paths: 4", "maximum_paths: 4, nonstop_routing: false")
+			p.router.Commit(p.config)
+			p.router.WaitForTakeover(p.router.SignalActive(syscall.SIGKILL))
 			p.router.WaitUntilReady()
 			requireSameLinks("")
 
