@@ -16,7 +16,7 @@ and both processors and all cards must agree on what an entry means across takeo
 
 The second needs no translation and no new replication frame. The definitions are records on the cards, so a takeover runs no SPF.
 A withdrawn prefix keeps its ID for 10 minutes, so a flap changes no class. A new prefix makes a neighbor's paths be evaluated again only
-if one of them has no host route. What it cannot express is a next hop that only an import discovers, such as a route server's client.
+if one of them has no host route. What it cannot express is a next hop that only an import discovers, such as a route server's client ([dynamic next hops](dynamic-next-hops.md)).
 
 ## The entry
 
