@@ -15,6 +15,7 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/binarycodec"
 	"nsfr/internal/platform/wait"
 )
 
@@ -153,8 +154,7 @@ func (l *link) requestSummary(ctx context.Context, connection net.Conn) (result 
 	if err := fabric.WriteJSONFrame(connection, frameOpen, l.programmer.epoch); err != nil {
 		return result, err
 	}
-	err = fabric.ReadJSONFrame(connection, frameSummary, &result)
-	return result, err
+	return fabric.ReadMessage[summary](connection, frameSummary)
 }
 
 // stream reconciles the card and then sends it the queue until ctx ends.
@@ -271,9 +271,9 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 		}
 		l.Synchronized, l.Lost = true, false
 	case framePortStates:
-		var ports []PortState
-		if err := json.Unmarshal(payload, &ports); err != nil {
-			return fmt.Errorf("decode port states: %w", err)
+		ports, err := binarycodec.Decode[[]PortState](payload)
+		if err != nil {
+			return err
 		}
 		l.setPorts(l.programmer.assumePorts(ports))
 		l.programmer.publishHistories(ports)

@@ -64,15 +64,14 @@ type Relay interface {
 // Server is a card's end of the control connection. It fences by epoch and
 // enforces the grace deadlines, with or without a processor.
 type Server struct {
-	options         ServerOptions
-	ports           atomic.Pointer[[]PortState]
-	portsChanged    wait.Signal
-	pdus            chan []byte
-	portChangeTime  atomic.Pointer[time.Time]
-	rejectedCount   atomic.Uint64
-	encodedSettings atomic.Pointer[[]byte]
-	isAttached      atomic.Bool
-	sequence        atomic.Uint64
+	options        ServerOptions
+	ports          atomic.Pointer[[]PortState]
+	portsChanged   wait.Signal
+	pdus           chan []byte
+	portChangeTime atomic.Pointer[time.Time]
+	rejectedCount  atomic.Uint64
+	isAttached     atomic.Bool
+	sequence       atomic.Uint64
 
 	// mutex is held while a frame is applied, so no frame applies after its fence.
 	mutex   sync.Mutex
@@ -86,7 +85,8 @@ type Server struct {
 	// attachedEpoch is that of the latest current connection.
 	attachedEpoch fabric.Epoch
 	// settings is nil until a processor has sent them.
-	settings *Settings
+	settings       *Settings
+	settingsDigest uint64
 	// journal is nil unless the card retains route batches for a standby.
 	journal                  *journal
 	expiryTimer, filterTimer *time.Timer
@@ -237,13 +237,14 @@ func (s *Server) getSummary() summary {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return summary{
-		Loss:         s.loss,
-		Retained:     s.describeJournal(),
-		GracePeriod:  cmp.Or(s.settings, &Settings{}).GracePeriod,
-		HasFIB:       s.settings != nil,
-		Status:       s.options.Replica.GetStatus(),
-		NextDeadline: fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
-		Ports:        *s.ports.Load(),
+		Loss:           s.loss,
+		Retained:       s.describeJournal(),
+		GracePeriod:    cmp.Or(s.settings, &Settings{}).GracePeriod,
+		HasFIB:         s.settings != nil,
+		SettingsDigest: s.settingsDigest,
+		Status:         s.options.Replica.GetStatus(),
+		NextDeadline:   fib.Deadline{Time: s.options.Replica.GetNextDeadline()},
+		Ports:          *s.ports.Load(),
 	}
 }
 

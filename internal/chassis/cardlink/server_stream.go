@@ -14,6 +14,7 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/binarycodec"
 	"nsfr/internal/platform/tcp"
 )
 
@@ -52,7 +53,7 @@ func (s *serverStream) run(from fabric.Member) error {
 		return err
 	}
 	s.pauses.begin(time.Now())
-	if err := s.write(frameSummary, encodeJSON(s.server.getSummary())); err != nil {
+	if err := s.write(frameSummary, binarycodec.Append(nil, s.server.getSummary())); err != nil {
 		return err
 	}
 	done := make(chan struct{})
@@ -163,9 +164,6 @@ func (s *serverStream) synchronize(position fib.Position, move func() error) err
 }
 
 func (s *serverStream) applySettings(payload []byte) error {
-	if current := s.server.encodedSettings.Load(); current != nil && bytes.Equal(*current, payload) {
-		return nil // Each takeover repeats them.
-	}
 	var settings Settings
 	if err := json.Unmarshal(payload, &settings); err != nil {
 		return fmt.Errorf("decode settings: %w", err)
@@ -174,7 +172,7 @@ func (s *serverStream) applySettings(payload []byte) error {
 		s.server.settings = &settings
 		s.server.options.Replica.SetNeighborPorts(settings.mapNeighborPorts())
 		s.server.options.Replica.SetBasePorts(MapBasePorts(settings.Ports))
-		s.server.encodedSettings.Store(new(bytes.Clone(payload)))
+		s.server.settingsDigest = hashSettings(payload)
 		s.server.options.Configure(settings)
 		return nil
 	})
@@ -275,7 +273,7 @@ func (s *serverStream) writeJournal(payload []byte) error {
 func (s *serverStream) sendReports(done <-chan struct{}) {
 	// This stream may consume a signal that is meant for its successor.
 	defer s.server.portsChanged.Notify()
-	sendPortStates := func() error { return s.write(framePortStates, encodeJSON(*s.server.ports.Load())) }
+	sendPortStates := func() error { return s.write(framePortStates, binarycodec.Append(nil, *s.server.ports.Load())) }
 	for err := sendPortStates(); err == nil; {
 		select {
 		case <-s.server.portsChanged:
