@@ -46,7 +46,8 @@ func (t *table) demote() {
 	t.hasChangedImport.Store(nil)
 	t.mirror = newMirror(t)
 	t.mirror.uncompared.AddAllBelow(t.index.GetIDLimit())
-	t.isRecovering, t.needsSelectAll = false, t.needsSelectAll || t.isRecovering
+	t.needsSelectAll = t.needsSelectAll || t.isRecovering || len(t.lateInputs) > 0
+	t.isRecovering, t.lateInputs = false, nil
 	for neighbor := range t.rib.topology.Load().iterateNeighbors {
 		in := neighbor.received[t.family]
 		in.stopAwaiting()
