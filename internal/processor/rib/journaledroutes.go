@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"nsfr/internal/processor/rib/bitset"
@@ -85,61 +84,70 @@ func (m *mirror) markLiveAttributes(isLive []bool) {
 	}
 }
 
-// resumedMember is an element of several filters' lists.
-type resumedMember struct {
-	*adjRIBOut
-	// mutex guards adjRIBOut.advertised.
-	mutex sync.Mutex
-}
-
 // assumeChangesAdvertised adds to each of members the prefixes of the replaced routes that it may hold.
 // It needs the selection lock and exportTable.mutex.
 func (t *table) assumeChangesAdvertised(members []*adjRIBOut, journal *journalReader) {
 	slices.SortFunc(members, func(a, b *adjRIBOut) int {
 		return cmp.Compare(b.progress.watermark.Sequence, a.progress.watermark.Sequence)
 	})
-	rulesByKey, membersByKey := map[filterKey]*exportRules{}, map[filterKey][]*resumedMember{}
+	rulesByKey, membersByKey := map[filterKey]*exportRules{}, map[filterKey][]*adjRIBOut{}
 	for _, out := range members {
-		member := &resumedMember{adjRIBOut: out}
 		for _, rules := range out.listPossibleRules() {
 			key := rules.getFilterKey()
-			rulesByKey[key], membersByKey[key] = rules, append(membersByKey[key], member)
+			rulesByKey[key], membersByKey[key] = rules, append(membersByKey[key], out)
 		}
 	}
 	keys := slices.Collect(maps.Keys(rulesByKey))
 	timeout := maxJournalEvaluationTime * time.Duration(t.rib.coreCount) / time.Duration(max(len(keys), t.rib.coreCount))
+	heldByKey := make([][][]*heldPrefixes, len(keys))
 	t.rib.runInParallel(len(keys), func(index int) {
-		t.addReplacedRoutes(journal.mirror, rulesByKey[keys[index]], membersByKey[keys[index]], timeout)
+		heldByKey[index] = t.listReplacedRoutes(journal.mirror, rulesByKey[keys[index]], membersByKey[keys[index]], timeout)
 	})
-	for _, out := range members {
+	heldByMember := make(map[*adjRIBOut][][]*heldPrefixes, len(members))
+	for keyIndex, key := range keys {
+		for position, out := range membersByKey[key] {
+			heldByMember[out] = append(heldByMember[out], heldByKey[keyIndex][position])
+		}
+	}
+	t.rib.runInParallel(len(members), func(index int) {
+		out := members[index]
+		for _, held := range slices.Concat(heldByMember[out]...) {
+			held.addTo(&out.advertised, new(bitset.Set), out.stream.neighbor.source)
+		}
 		out.unconfirmed = bitset.Set{}
 		out.advertisedCount.Store(int64(out.advertised.Len()))
-	}
+	})
 }
 
-// addReplacedRoutes applies rules, which may be nil, once for all of members, whose watermarks descend.
-func (t *table) addReplacedRoutes(m *mirror, rules *exportRules, members []*resumedMember, timeout time.Duration) {
+// listReplacedRoutes applies rules, which may be nil, once for all of members, whose watermarks descend.
+// It returns, for each member, the disjoint parts of the prefixes that it may hold.
+func (t *table) listReplacedRoutes(m *mirror, rules *exportRules, members []*adjRIBOut, timeout time.Duration) [][]*heldPrefixes {
 	comparer := routeComparer{family: t.family, records: t.attributes.View, current: routeExporter{rules: rules}}
 	filter, deadline := prefixFilter{rules: rules}, workDeadline{timeout: timeout}
 	defer deadline.stop()
-	var held heldPrefixes
-	remaining := m.replaced
-	for _, member := range members {
-		member.mutex.Lock()
+	var isHeld bitset.Set
+	var parts []*heldPrefixes
+	remaining, partsByMember := m.replaced, make([][]*heldPrefixes, len(members))
+	for position, member := range members {
+		part := new(heldPrefixes)
 		for len(remaining) > 0 && m.isLater(remaining[len(remaining)-1].sequence, member.progress.watermark.Sequence) {
 			replaced := remaining[len(remaining)-1]
 			remaining = remaining[:len(remaining)-1]
-			if held.all.Has(replaced.id) || !filter.mayPass(replaced.id) {
+			if isHeld.Has(replaced.id) || part.all.Has(replaced.id) || !filter.mayPass(replaced.id) {
 				continue
 			}
 			// The standby's own record spares the neighbors without a filter every evaluation.
 			isRecorded := member.advertised.Has(replaced.id) || member.unconfirmed.Has(replaced.id)
 			isUnknown := rules == nil || replaced.attributeID == 0
 			if isRecorded || isUnknown || deadline.hasPassed() || comparer.isExported(replaced.id, replaced.attributeID) {
-				held.add(replaced.id, replaced.source)
+				part.add(replaced.id, replaced.source)
 			}
 		}
-		held.addTo(&member.advertised, new(bitset.Set), member.stream.neighbor.source)
-		member.mutex.Unlock()
+		if part.all.Len() > 0 {
+			isHeld.AddSet(&part.all)
+			parts = append(parts, part)
+		}
+		partsByMember[position] = parts
 	}
+	return partsByMember
 }

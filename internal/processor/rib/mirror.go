@@ -68,9 +68,15 @@ func (m *mirror) isLater(journaled uint32, sequence uint64) bool {
 }
 
 func (m *mirror) listChangesAfter(sequence uint64) (ids []uint32) {
-	for id := range m.journaled.All() {
-		if m.isChangedAfter(id, sequence) {
-			ids = append(ids, id)
+	const windowSize = 64
+	journaled := slices.AppendSeq(make([]uint32, 0, m.journaled.Len()), m.journaled.All())
+	ids = journaled[:0]
+	for window := range slices.Chunk(journaled, windowSize) {
+		m.entries.Prefetch(window)
+		for _, id := range window {
+			if m.isChangedAfter(id, sequence) {
+				ids = append(ids, id)
+			}
 		}
 	}
 	return ids
@@ -145,7 +151,7 @@ func (t *table) updateMirror() {
 		}
 	}
 	m.uncompared.Clear()
-	if time.Since(m.trimTime) >= journalTrimInterval {
+	if time.Since(m.trimTime) >= journalTrimInterval && !t.isPromoting {
 		t.trimJournal()
 	}
 }

@@ -27,7 +27,7 @@ const (
 	// standbyPassInterval bounds the selection that a promotion has to catch up on.
 	standbyPassInterval = 20 * time.Millisecond
 	// promotionTimeout is how long a standby's passes wait for an expected promotion.
-	promotionTimeout = 2 * standbyPassInterval
+	promotionTimeout = 200 * time.Millisecond
 
 	// maxQueuedPassCount is the number of passes that may end during one publication,
 	// and maxTimerDelay how late the interval after it may end. On a saturated machine

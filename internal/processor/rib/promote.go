@@ -52,15 +52,11 @@ func (r *RIB) WaitSelected(ctx context.Context) error {
 	}
 }
 
-// PreparePromotion makes a standby select and publish what it has imported, so that
-// Promote finds it idle. For promotionTimeout it then leaves further input to
-// Promote, which would have to select it again.
+// PreparePromotion makes a standby publish what it has selected, so that Promote finds it idle. For
+// promotionTimeout it leaves all other input to Promote, which would have to select it again.
 func (r *RIB) PreparePromotion() {
+	r.selector.resumeTime.Store(new(time.Now().Add(promotionTimeout)))
 	r.publisher.expedite.Notify()
-	r.selector.addBarrier(func() {
-		r.selector.resumeTime = time.Now().Add(promotionTimeout)
-		r.publisher.expedite.Notify()
-	})
 }
 
 // Promote makes a standby RIB active, and closes the streams that are not resumed.
@@ -92,6 +88,7 @@ func (r *RIB) Promote(promotion Promotion) {
 			return
 		}
 		r.selector.setInputDelay = promotion.SetInputDelay
+		r.selector.resumeTime.Store(nil)
 		r.publisher.setFIB(promotion.FIB, promotion.Sequence)
 		for _, table := range r.tables {
 			table.promote(&promotion)

@@ -15,7 +15,8 @@ const (
 	// selectionBatchSize is the number of prefixes that a worker selects together.
 	selectionBatchSize = 1024
 	// minWorkerShare is the number of prefixes that is worth another worker.
-	minWorkerShare = 256
+	// A promotion's pass has every core to itself, and finds none of its paths in a cache.
+	minWorkerShare, minPromotionWorkerShare = 256, 64
 	// flushSize is the number of prefixes whose changes a worker programs together.
 	flushSize = 32 * selectionBatchSize
 	// maxRoundTime ends a round of a pass, and a turn of the urgent prefixes, whatever their paths cost.
@@ -53,8 +54,8 @@ type selector struct {
 	reclamationTime time.Time
 	ids             []uint32
 
-	// resumeTime delays the passes that no barrier has requested. Only run's goroutine uses it.
-	resumeTime time.Time
+	// resumeTime, unless nil, delays the passes that no barrier has requested.
+	resumeTime atomic.Pointer[time.Time]
 
 	mutex    sync.Mutex
 	barriers []func()
@@ -83,13 +84,15 @@ func (s *selector) hasBarrier() bool {
 }
 
 func (s *selector) waitForResumeTime() {
-	for time.Now().Before(s.resumeTime) && !s.hasBarrier() {
+	resumeTime := s.resumeTime.Load()
+	for resumeTime != nil && time.Now().Before(*resumeTime) && !s.hasBarrier() {
 		select {
 		case <-s.expedite:
-		case <-time.After(time.Until(s.resumeTime)):
+		case <-s.rib.done:
+			return
+		case <-time.After(time.Until(*resumeTime)):
 		}
 	}
-	s.resumeTime = time.Time{}
 }
 
 // mayRunInBackground reports whether nothing waits for the running pass. A standby then
@@ -366,7 +369,11 @@ func (t *table) selectAtOnce(ids []uint32) {
 func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, mustStop func() bool) (remaining []uint32) {
 	var takenCount atomic.Int64
 	needsRecordCheck := &t.rib.importer.limiter.tables[t.family].needsRecordCheck
-	workerCount := min(maxWorkerCount, max(len(ids)/min(minWorkerShare, t.getCostlyBatchSize()), 1))
+	share := minWorkerShare
+	if t.isPromoting {
+		share = minPromotionWorkerShare
+	}
+	workerCount := min(maxWorkerCount, max(len(ids)/min(share, t.getCostlyBatchSize()), 1))
 	batchSize := workload.LimitBatchSize(workload.Selection, min(t.getBatchSize(), len(ids)/workerCount+1))
 	hasOutdated := t.outdated.Len() > 0
 	t.rib.runInParallel(workerCount, func(int) {

@@ -168,10 +168,15 @@ func (s *Set) AddSet(other *Set) {
 
 // AddDifference inserts every ID of other that excluded lacks.
 func (s *Set) AddDifference(other, excluded *Set) {
+	s.Prefetch(&other.list)
 	excluded.Prefetch(&other.list)
 	var difference Sparse
 	for index, word := range other.iterateWords {
-		difference.appendWord(index, word&^excluded.getWord(index))
+		if word &^= excluded.getWord(index); s.words != nil {
+			s.addBits(index, word)
+		} else {
+			difference.appendWord(index, word)
+		}
 	}
 	s.AddSparse(&difference)
 }
