@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,7 @@ import (
 	"nsfr/internal/platform/buildinfo"
 	"nsfr/internal/platform/crashreport"
 	"nsfr/internal/platform/exitnotify"
+	"nsfr/internal/platform/signals"
 	"nsfr/internal/processor"
 	"nsfr/internal/supervisor"
 )
@@ -26,7 +28,7 @@ func newProcessorCommand() *cobra.Command {
 		if settings.slot < 0 || settings.slot >= fabric.ProcessorCount {
 			return fmt.Errorf("--slot %d is neither 0 nor 1", settings.slot)
 		}
-		shutdown, stop := signal.NotifyContext(context.WithoutCancel(ctx), supervisor.ShutdownSignal)
+		shutdown, stop := signals.NotifyContext(context.WithoutCancel(ctx), supervisor.ShutdownSignal)
 		defer stop()
 		return processor.Run(ctx, processor.Options{
 			Shutdown:        shutdown.Done(),
@@ -61,7 +63,7 @@ func newLinecardCommand() *cobra.Command {
 		if settings.slot < 0 || settings.slot >= settings.Chassis.CardCount {
 			return fmt.Errorf("--slot %d is not from 0 to %d", settings.slot, settings.Chassis.CardCount-1)
 		}
-		shutdown, stop := signal.NotifyContext(context.WithoutCancel(ctx), supervisor.ShutdownSignal)
+		shutdown, stop := signals.NotifyContext(context.WithoutCancel(ctx), supervisor.ShutdownSignal)
 		defer stop()
 		return linecard.Run(ctx, linecard.Options{
 			Shutdown:       shutdown.Done(),
@@ -125,4 +127,12 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 		return err
 	}
 	return command
+}
+
+// notifyTermination returns a context that ends on SIGINT or SIGTERM. arguments are those of the program.
+func notifyTermination(arguments []string) (context.Context, context.CancelFunc) {
+	if len(arguments) > 1 && (arguments[1] == "processor" || arguments[1] == "linecard") {
+		return signals.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	}
+	return signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 }

@@ -6,12 +6,9 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +17,7 @@ import (
 
 // Execute runs the command that os.Args names, and returns the exit status.
 func Execute() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := notifyTermination(os.Args)
 	defer stop()
 	cobra.EnablePrefixMatching = true // As on other routers: "nsfr sh bgp sum".
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
