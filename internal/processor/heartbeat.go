@@ -42,7 +42,7 @@ func startHeartbeatThreads(self fabric.Member) (threads heartbeatThreads, stop f
 		}
 		loops = append(loops, loop)
 	}
-	responder, responderThreads := liveness.NewThreadResponder(self, loops[1:])
+	responder, responderThreads := liveness.NewThreadResponder(loops[1:])
 	threads = heartbeatThreads{heartbeat.NewSender(redundancy.HeartbeatTimers, loops[0].Wake), responder, exitnotify.GetThreadIDs()}
 
 	ctx, cancel := context.WithCancel(context.Background())

@@ -39,9 +39,9 @@ func (m *Machine) GetSilenceTimeout(processor fabric.Member) time.Duration {
 	return m.peers[processor].SilenceTimeout
 }
 
-// Suspect reports that this standby has missed a beat. It has no effect on a candidate.
+// Suspect reports that this standby has missed a beat. It has no effect during a suspicion, whose probes may be under way.
 func (m *Machine) Suspect() {
-	if m.role == RoleVoter && m.GetSilenceTimeout(1-m.self) > 0 {
+	if m.role == RoleVoter && m.silence.suspicion == (Suspicion{}) && m.GetSilenceTimeout(1-m.self) > 0 {
 		m.silence.suspicion = Suspicion{Incarnation: m.incarnation, Time: time.Duration(m.StartRound())}
 		m.silence.suspectedEpoch = m.record.Epoch
 	}

@@ -28,8 +28,10 @@ type Service string
 const (
 	// ServiceRedundancy carries heartbeats and votes between any two processes.
 	ServiceRedundancy Service = "redundancy"
-	// ServiceLiveness carries the beats of a processor, and the probes that ask whether it runs.
+	// ServiceLiveness carries the probes that ask whether a processor runs.
 	ServiceLiveness Service = "liveness"
+	// ServiceBeats carries the beats of the active processor to the standby.
+	ServiceBeats Service = "beats"
 	// ServiceConfig carries config snapshots between the processors.
 	ServiceConfig Service = "config"
 	// ServicePreparation carries the text of a confirmed commit to the standby before its deadline is chosen.

@@ -2,21 +2,27 @@ package liveness_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fabric/fabrictest"
 	"nsfr/internal/chassis/liveness"
 	"nsfr/internal/platform/fastpath"
+	"nsfr/internal/platform/tcp"
 	"nsfr/internal/testutil"
 )
 
 const silenceTimeout = 30 * time.Millisecond
 
-// startResponder returns a responder with two threads, the standby's prober, and a function that runs one thread.
-func startResponder(t *testing.T) (liveness.Responder, *liveness.Prober, func(index int) (stop func())) {
+// startResponder returns a responder with two threads, a socket to its service, and a function that runs one thread.
+func startResponder(t *testing.T, service fabric.Service) (liveness.Responder, tcp.Conn, func(index int) (stop func())) {
 	requireNoError := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -34,13 +40,14 @@ func startResponder(t *testing.T) (liveness.Responder, *liveness.Prober, func(in
 		t.Cleanup(func() { _, _ = endpoint.Close(), loop.Close() })
 		endpoints, loops = append(endpoints, endpoint), append(loops, loop)
 	}
-	responder, threads := liveness.NewThreadResponder(0, loops)
+	responder, threads := liveness.NewThreadResponder(loops)
 	t.Cleanup(responder.Close)
-	endpoints[0].Handle(fabric.ServiceLiveness, responder.Serve)
-	prober, err := liveness.Dial(t.Context(), endpoints[1], 0)
+	endpoints[0].Handle(fabric.ServiceLiveness, responder.ServeProbes)
+	endpoints[0].Handle(fabric.ServiceBeats, responder.ServeBeats)
+	socket, err := liveness.Dial(t.Context(), endpoints[1], 0, service)
 	requireNoError(err)
-	t.Cleanup(prober.Close)
-	return responder, prober, func(index int) func() {
+	t.Cleanup(func() { socket.Close() })
+	return responder, socket, func(index int) func() {
 		ctx, cancel := context.WithCancel(context.Background())
 		var group sync.WaitGroup
 		group.Go(func() { _ = loops[index].RunDetached(ctx, threads[index], 0, threads[index].SetID) })
@@ -55,9 +62,9 @@ func startResponder(t *testing.T) (liveness.Responder, *liveness.Prober, func(in
 
 func TestAnyThreadAnswersAProbe(t *testing.T) {
 	for index := range 2 {
-		_, prober, runThread := startResponder(t)
+		_, socket, runThread := startResponder(t, fabric.ServiceLiveness)
 		sendProbe := func() bool {
-			isAnswered, err := prober.Probe(t.Context(), silenceTimeout)
+			isAnswered, err := liveness.Probe(t.Context(), socket, silenceTimeout)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -75,30 +82,26 @@ func TestAnyThreadAnswersAProbe(t *testing.T) {
 	}
 }
 
-func TestBeatsFollowTheSilenceTimeout(t *testing.T) {
-	responder, prober, runThread := startResponder(t)
-	runThread(0)
-	waitForBeat := func() bool {
-		hasArrived, err := prober.WaitForBeat(silenceTimeout)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return hasArrived
+func TestStandbyReportsLateBeats(t *testing.T) {
+	active, socket, runActiveThread := startResponder(t, fabric.ServiceBeats)
+	standby, _, runStandbyThread := startResponder(t, fabric.ServiceBeats)
+	runStandbyThread(0)
+	active.SetBeat(silenceTimeout)
+	stop := runActiveThread(0)
+	testutil.WaitUntil(t, "the first beat is sent", func() bool { return tcp.GetQueueSize(socket, unix.SIOCINQ) > 0 })
+	stop()
+	var lateCount atomic.Int64
+	result := make(chan error, 1)
+	go func() {
+		result <- standby.WatchBeats(t.Context(), socket, func(isLate bool) {
+			if isLate {
+				lateCount.Add(1)
+			}
+		})
+	}()
+	testutil.WaitUntil(t, "the report of a late beat repeats", func() bool { return lateCount.Load() > 2 })
+	active.(*liveness.ThreadResponder).Close()
+	if err := <-result; !errors.Is(err, io.EOF) {
+		t.Errorf("WatchBeats returned %v after the active processor had closed its socket", err)
 	}
-	if waitForBeat() {
-		t.Error("a beat arrived before SetBeat")
-	}
-	responder.SetBeat(silenceTimeout)
-	for range 3 {
-		testutil.WaitUntil(t, "a beat arrives", waitForBeat)
-	}
-	responder.SetBeat(0)
-	missingCount := 0
-	testutil.WaitUntil(t, "three beats in a row are missing", func() bool {
-		missingCount++
-		if waitForBeat() {
-			missingCount = 0
-		}
-		return missingCount == 3
-	})
 }

@@ -2,7 +2,9 @@ package liveness
 
 import (
 	"context"
+	"errors"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -27,16 +29,51 @@ func StartVirtualResponder(ctx context.Context) *VirtualResponder {
 	return responder
 }
 
-// Serve implements Responder.
-func (r *VirtualResponder) Serve(connection net.Conn, from fabric.Member) {
+// ServeProbes implements Responder.
+func (r *VirtualResponder) ServeProbes(connection net.Conn, _ fabric.Member) {
 	socket := tcp.Unwrap(connection)
 	defer socket.Close()
 	defer context.AfterFunc(r.ctx, func() { socket.Close() })()
-	if from.IsProcessor() {
-		r.standby.Store(&socket)
-	}
 	for buffer, err := make([]byte, 64), error(nil); err == nil; _, err = socket.Read(buffer) {
-		_, _ = socket.Write(buffer[:1]) // The read reports a broken connection.
+		_, _ = socket.Write([]byte{0}) // The read reports a broken connection.
+	}
+}
+
+// ServeBeats implements Responder.
+func (r *VirtualResponder) ServeBeats(connection net.Conn, _ fabric.Member) {
+	socket := tcp.Unwrap(connection)
+	_, _ = socket.Write([]byte{0}) // The standby replaces a broken connection.
+	if previous := r.standby.Swap(&socket); previous != nil {
+		(*previous).Close()
+	}
+}
+
+// WatchBeats implements Responder.
+func (*VirtualResponder) WatchBeats(ctx context.Context, socket tcp.Conn, report func(isLate bool)) error {
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	var timeout time.Duration
+	for buffer, wasLate := make([]byte, 64), false; ; {
+		var deadline time.Time
+		if timeout > 0 {
+			deadline = time.Now().Add(timeout)
+		}
+		_ = socket.SetReadDeadline(deadline) // The read reports a closed socket.
+		byteCount, err := socket.Read(buffer)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			byteCount, err = tcp.ReadAvailable(socket, buffer)
+		}
+		if err != nil {
+			return err
+		}
+		isLate := byteCount == 0
+		if !isLate {
+			timeout = decodeBeat(buffer[byteCount-1])
+		}
+		if isLate || wasLate {
+			report(isLate)
+		}
+		wasLate = isLate
 	}
 }
 
@@ -52,11 +89,12 @@ func (*VirtualResponder) IsRealTime() bool { return true }
 func (r *VirtualResponder) sendBeats() {
 	for r.ctx.Err() == nil {
 		var next <-chan time.Time
-		if interval := getBeatInterval(time.Duration(r.silenceTimeout.Load())); interval > 0 {
-			next = time.After(interval)
-			if socket := r.standby.Load(); socket != nil {
-				_, _ = (*socket).Write([]byte{0}) // The standby replaces a broken connection.
-			}
+		silenceTimeout := time.Duration(r.silenceTimeout.Load())
+		if silenceTimeout > 0 {
+			next = time.After(getBeatInterval(silenceTimeout))
+		}
+		if socket := r.standby.Load(); socket != nil {
+			_, _ = (*socket).Write([]byte{encodeBeat(silenceTimeout)}) // The standby replaces a broken connection.
 		}
 		select {
 		case <-next:

@@ -106,7 +106,8 @@ func (n *Node) startProcessor() {
 	n.handle(fabric.ServiceRestore, n.serveRestore)
 	n.handle(fabric.ServicePreparation, n.servePreparation)
 	if n.options.Responder != nil {
-		n.endpoint.Handle(fabric.ServiceLiveness, n.options.Responder.Serve)
+		n.endpoint.Handle(fabric.ServiceLiveness, n.options.Responder.ServeProbes)
+		n.endpoint.Handle(fabric.ServiceBeats, n.options.Responder.ServeBeats)
 	}
 	n.tasks.Go(n.resolveFoundConfig)
 	n.tasks.Go(n.deliverConfigs)

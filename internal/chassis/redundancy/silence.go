@@ -8,6 +8,7 @@ import (
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/liveness"
+	"nsfr/internal/platform/tcp"
 	"nsfr/internal/platform/wait"
 )
 
@@ -17,8 +18,8 @@ const (
 	realTimeSilenceTimeout, ordinarySilenceTimeout = 30 * time.Millisecond, 200 * time.Millisecond
 	// Each needless takeover multiplies the silence timeout by backoffFactor for backoffDuration.
 	backoffFactor, backoffDuration = 4, 10 * time.Minute
-	// proberStartDelay keeps the handshakes of a new processor away from its election or its copy of the tables.
-	proberStartDelay = 20 * time.Millisecond
+	// livenessDialDelay keeps the handshakes of a new processor away from its election or its copy of the tables.
+	livenessDialDelay = 20 * time.Millisecond
 )
 
 // selectSilenceTimeout returns 0 if consensus.HeartbeatTimeout is no longer.
@@ -86,26 +87,42 @@ func (n *Node) detectNeedlessTakeover(term *activeTerm) {
 	}
 }
 
-// watchProcessor keeps a prober connected to processor until ctx, that of their link, ends.
+// watchProcessor keeps the connections of package liveness to processor until ctx, that of their link, ends.
 func (n *Node) watchProcessor(ctx context.Context, processor fabric.Member) {
-	watch := n.probeSuspicions
-	if n.processorState != nil {
-		watch = n.watchBeats
+	if responder := n.options.Responder; responder != nil {
+		n.tasks.Go(func() {
+			n.maintainConnection(ctx, processor, fabric.ServiceBeats, func(socket tcp.Conn) error {
+				defer n.update(n.machine.WithdrawSuspicion)
+				return responder.WatchBeats(ctx, socket, n.reportBeat)
+			})
+		})
 	}
-	for delay := proberStartDelay; wait.Sleep(ctx, delay) == nil; delay = min(2*delay, consensus.HeartbeatTimeout) {
-		prober, err := liveness.Dial(ctx, n.endpoint, processor)
-		if err == nil {
-			stop := context.AfterFunc(ctx, prober.Close)
-			err = watch(ctx, prober, processor)
-			stop()
-			prober.Close()
-			n.logger.Debug("liveness connection closed", "peer", processor, "error", err)
+	n.maintainConnection(ctx, processor, fabric.ServiceLiveness, func(socket tcp.Conn) error {
+		defer closeWithContext(ctx, socket)()
+		return n.probeSuspicions(ctx, socket, processor)
+	})
+}
+
+func (n *Node) maintainConnection(ctx context.Context, processor fabric.Member, service fabric.Service, use func(tcp.Conn) error) {
+	for delay := livenessDialDelay; wait.Sleep(ctx, delay) == nil; delay = min(2*delay, consensus.HeartbeatTimeout) {
+		if socket, err := liveness.Dial(ctx, n.endpoint, processor, service); err == nil {
+			err = use(socket)
+			n.logger.Debug("fabric connection closed", "peer", processor, "service", service, "error", err)
 		}
 	}
 }
 
-// probeSuspicions runs on a card until the connection fails.
-func (n *Node) probeSuspicions(ctx context.Context, prober *liveness.Prober, processor fabric.Member) error {
+func (n *Node) reportBeat(isLate bool) {
+	if !isLate {
+		n.update(n.machine.WithdrawSuspicion)
+		return
+	}
+	n.update(n.machine.Suspect)
+	n.logger.Debug("a beat of the other processor is late")
+}
+
+// probeSuspicions returns when socket fails. A standby whose probe is answered needs no further opinion.
+func (n *Node) probeSuspicions(ctx context.Context, socket tcp.Conn, processor fabric.Member) error {
 	var probed consensus.Suspicion
 	for {
 		var timeout time.Duration
@@ -118,58 +135,13 @@ func (n *Node) probeSuspicions(ctx context.Context, prober *liveness.Prober, pro
 			return err
 		}
 		probed = suspicion
-		if _, err := n.confirmSilence(ctx, prober, suspicion, timeout); err != nil {
+		switch isAnswered, err := liveness.Probe(ctx, socket, timeout); {
+		case err != nil:
 			return err
+		case !isAnswered:
+			n.update(func() { n.machine.ConfirmSilence(suspicion) })
+		case n.processorState != nil:
+			n.update(n.machine.WithdrawSuspicion)
 		}
 	}
-}
-
-func (n *Node) confirmSilence(
-	ctx context.Context, prober *liveness.Prober, suspicion consensus.Suspicion, timeout time.Duration,
-) (isSilent bool, err error) {
-	isAnswered, err := prober.Probe(ctx, timeout)
-	if err != nil || isAnswered {
-		return false, err
-	}
-	n.update(func() { n.machine.ConfirmSilence(suspicion) })
-	return true, nil
-}
-
-// watchBeats runs on a processor until the connection fails, and acts while that is the standby.
-func (n *Node) watchBeats(ctx context.Context, prober *liveness.Prober, processor fabric.Member) (err error) {
-	for err == nil {
-		n.mutex.Lock()
-		timeout := n.machine.GetSilenceTimeout(processor)
-		n.mutex.Unlock()
-		if timeout == 0 {
-			err = n.waitUntil(ctx, func() bool { return n.machine.GetSilenceTimeout(processor) > 0 })
-			continue
-		}
-		var hasArrived bool
-		hasArrived, err = prober.WaitForBeat(timeout)
-		if err == nil && !hasArrived {
-			err = n.suspectProcessor(ctx, prober, processor)
-		}
-	}
-	return err
-}
-
-// suspectProcessor returns once processor has sent anything, or the connection has failed.
-func (n *Node) suspectProcessor(ctx context.Context, prober *liveness.Prober, processor fabric.Member) error {
-	var timeout time.Duration
-	var suspicion consensus.Suspicion
-	n.update(func() {
-		n.machine.Suspect()
-		suspicion, timeout = n.machine.GetSuspicion(processor), n.machine.GetSilenceTimeout(processor)
-	})
-	if suspicion == (consensus.Suspicion{}) {
-		return nil
-	}
-	n.logger.Debug("a beat of the active processor is late", "silence_timeout", timeout.String())
-	defer n.update(n.machine.WithdrawSuspicion)
-	isSilent, err := n.confirmSilence(ctx, prober, suspicion, timeout)
-	if isSilent {
-		return prober.WaitForInput()
-	}
-	return err
 }

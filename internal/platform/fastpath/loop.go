@@ -153,7 +153,12 @@ func (l *Loop) handleEvents(handler Handler, eventCount int, now monotonic.Time)
 
 func (l *Loop) runTimers(handler Handler) {
 	l.isWakeRequested.Store(false)
-	l.deadline = handler.RunTimers()
+	l.SetDeadline(handler.RunTimers())
+}
+
+// SetDeadline replaces the last result of Handler.RunTimers. Only the handler may call it.
+func (l *Loop) SetDeadline(deadline monotonic.Time) {
+	l.deadline = deadline
 	l.timer.set(l.deadline)
 	if l.isWakeRequested.Load() {
 		l.timer.set(monotonic.Now()) // The deadline may have overwritten that request.
