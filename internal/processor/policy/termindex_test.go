@@ -29,10 +29,34 @@ func generateTerm(random *rand.Rand, index int) (term config.Term) {
 	if random.IntN(6) == 0 {
 		term.Match.LargeCommunities = []config.LargeCommunity{{0, 0, random.Uint32N(3)}}
 	}
+	addFurtherCondition(random, &term.Match)
 	term.Match.PrefixList = chooseElement(random, "", "", "a", "b")
 	term.Set = config.Set{MED: new(uint32(index)), AddCommunities: []config.Community{config.Community(100 + index)}}
 	term.Action = chooseElement(random, "", "", "", "", config.Accept, config.Reject)
 	return term
+}
+
+func addFurtherCondition(random *rand.Rand, match *config.Match) {
+	administrator := random.Uint32N(2)
+	switch random.IntN(24) {
+	case 0:
+		match.ASList = chooseElement(random, "short", "long")
+	case 1:
+		match.OriginASList = chooseElement(random, "short", "long")
+	case 2:
+		match.ASPathLength.Min = 3
+	case 3:
+		match.CoveredBy = "a"
+	case 4:
+		match.RPKI = []config.OriginState{config.OriginState(random.IntN(config.OriginStateCount))}
+	case 5: // The range is 0:2-5, or 0-1:2-5.
+		match.Communities = append(match.Communities, config.Community(administrator<<16|3)<<32|2)
+	case 6:
+		match.LargeCommunities = append(match.LargeCommunities, config.LargeCommunity{administrator, 0, 1, 0, 0, 1})
+	case 7:
+		values := config.NumberRange{Min: 1, Max: 1 + random.Uint32N(2)}
+		match.ExtendedCommunities = []config.ExtendedCommunity{{{Min: administrator, Max: administrator}, values, {Min: 2, Max: 2}}}
+	}
 }
 
 func generateIndexedAttributes(random *rand.Rand) (attributes bgp.Attributes) {
@@ -52,6 +76,12 @@ func generateIndexedAttributes(random *rand.Rand) (attributes bgp.Attributes) {
 	if random.IntN(2) == 0 {
 		attributes.LargeCommunities = append(make([]byte, largeCommunitySize-1), byte(random.IntN(4)))
 	}
+	for range random.IntN(3) { // A route target has either form of its AS number.
+		as, value := byte(random.IntN(2)), byte(random.IntN(3))
+		target := chooseElement(random, []byte{0, 2, 0, as, 0, 0, 0, value}, []byte{2, 2, 0, 0, 0, as, 0, value})
+		attributes.ExtendedCommunities = append(attributes.ExtendedCommunities, target...)
+	}
+	attributes.PathLength = len(attributes.ASPath) / 4
 	return attributes
 }
 
@@ -78,6 +108,7 @@ func TestIndexGivesTheResultOfEveryTerm(t *testing.T) {
 			terms[index] = generateTerm(random, index)
 		}
 		router := config.Router{PrefixLists: map[string]config.PrefixList{"a": {}, "b": {}}, Policies: map[string]config.Policy{"p": terms}}
+		router.ASLists = map[string]config.ASList{"short": {{Min: 7, Max: 17}}, "long": {{Min: 174, Max: 64512}}}
 		library, err := Compile(&router, nil)
 		if err != nil {
 			t.Fatal(err)
@@ -85,7 +116,7 @@ func TestIndexGivesTheResultOfEveryTerm(t *testing.T) {
 		indexed := library.GetPolicy("p")
 		plain := removeShortcuts(*indexed)
 		for range routeCount {
-			actual, listMask := generateIndexedAttributes(random), random.Uint64N(1<<len(indexed.prefixLists))
+			actual, listMask := generateIndexedAttributes(random), random.Uint64N(1<<len(indexed.conditions))
 			expected := actual
 			isAccepted := new(Evaluator).Apply(indexed, &actual, listMask, 1)
 			isExpected := new(Evaluator).Apply(plain, &expected, listMask, 1)

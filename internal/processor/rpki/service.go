@@ -30,8 +30,8 @@ type Service struct {
 	logger *slog.Logger
 	dial   func(ctx context.Context, network, address string) (net.Conn, error)
 
-	// updateMutex serializes the replacements of current, from their computation on.
-	updateMutex sync.Mutex
+	// updateSemaphore serializes the replacements of current, from their computation on.
+	updateSemaphore chan struct{}
 	// applyMutex guards apply, and is held while current is replaced and passed to that.
 	applyMutex sync.Mutex
 	apply      func(*Table)
@@ -53,7 +53,7 @@ type Service struct {
 func NewService(options Options) *Service {
 	s := &Service{
 		path: filepath.Join(options.StateDirectory, FileName), logger: options.Logger, dial: options.Dial,
-		apply: func(*Table) {}, changed: make(chan struct{}), sinks: map[*sink]bool{},
+		apply: func(*Table) {}, changed: make(chan struct{}), sinks: map[*sink]bool{}, updateSemaphore: make(chan struct{}, 1),
 	}
 	s.latest = s.loadFile()
 	s.current.Store(s.latest)
@@ -112,8 +112,12 @@ func (s *Service) GetTable() *Table { return s.current.Load().table }
 
 // update replaces the snapshot with the result of compute, unless the role that ctx stands for has ended.
 func (s *Service) update(ctx context.Context, compute func(*snapshot) (*snapshot, error)) error {
-	s.updateMutex.Lock()
-	defer s.updateMutex.Unlock()
+	select {
+	case s.updateSemaphore <- struct{}{}:
+		defer func() { <-s.updateSemaphore }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	previous := s.current.Load()
 	next, err := compute(previous)
 	if err != nil || next == previous {
