@@ -112,7 +112,9 @@ func addNeighborMetrics(sink metricSink, neighbor *Neighbor) {
 		sink.addGauge("bgp_peer_prefixes_accepted", "Received prefixes that were not rejected.", float64(family.AcceptedCount))
 		sink.addGauge("bgp_peer_prefixes_advertised", "Prefixes in the Adj-RIB-Out.", float64(family.AdvertisedCount))
 		sink.addGauge("bgp_peer_prefixes_stale", "Prefixes retained for a restart and not yet resent.", float64(family.StaleCount))
-		sink.addGauge("bgp_peer_prefixes_limit", "The maximum_prefixes setting.", float64(neighbor.MaximumPrefixes))
+		sink.addGauge("bgp_peer_prefixes_limit", "The maximum_prefixes setting.", float64(family.MaximumPrefixes))
+		sink.addFlag("bgp_peer_prefixes_near_limit", "Whether the prefixes have reached warning_percent of the limit.",
+			family.NearPrefixLimit)
 		sink.addGauge("bgp_peer_stale_remaining_seconds", "Time until the stale prefixes expire, or 0.", family.StaleSecondsLeft)
 	}
 }

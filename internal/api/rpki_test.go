@@ -3,10 +3,13 @@ package api
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"testing"
 )
 
-func (b *memoryBackend) GetRPKI(context.Context) (RPKIStatus, error) { return RPKIStatus{}, nil }
+func (b *memoryBackend) GetRPKI(context.Context) (RPKIStatus, error) {
+	return RPKIStatus{Caches: []RPKICache{{Address: netip.MustParseAddrPort("127.0.0.1:3323")}}}, nil
+}
 
 func TestRouteSearchRefusesInvalidConditions(t *testing.T) {
 	for _, search := range []RouteSearch{

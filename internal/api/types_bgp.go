@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
 
@@ -54,8 +55,13 @@ type Neighbor struct {
 	ImportPolicy string `json:"import_policy"`
 	ExportPolicy string `json:"export_policy"`
 	// PolicyWarning says what a missing policy blocks. The server derives it.
-	PolicyWarning   string `json:"policy_warning"`
-	MaximumPrefixes int    `json:"maximum_prefixes"`
+	PolicyWarning string `json:"policy_warning"`
+	// LocalAS is set if the router has another AS toward this neighbor. Role is the router's (RFC 9234).
+	LocalAS      uint32   `json:"local_as,omitempty"`
+	Role         bgp.Role `json:"role,omitzero"`
+	NeighborRole bgp.Role `json:"neighbor_role,omitzero"`
+	// MaximumPrefixes is the highest limit of Families.
+	MaximumPrefixes int `json:"maximum_prefixes"`
 	// AttributeBytes is the size that MaximumAttributeBytes limits.
 	AttributeBytes        int `json:"attribute_bytes"`
 	MaximumAttributeBytes int `json:"maximum_attribute_bytes"`
@@ -96,6 +102,9 @@ type NeighborFamily struct {
 	AcceptedCount   int `json:"accepted_count"`
 	AdvertisedCount int `json:"advertised_count"`
 	StaleCount      int `json:"stale_count"`
+	// NearPrefixLimit is set from the warning_percent of MaximumPrefixes on.
+	MaximumPrefixes int  `json:"maximum_prefixes"`
+	NearPrefixLimit bool `json:"near_prefix_limit"`
 	// StaleDeadline is when the stale routes expire. It is zero outside a restart.
 	StaleDeadline time.Time `json:"stale_deadline,omitzero"`
 	// StaleSecondsLeft is derived from StaleDeadline by the server.

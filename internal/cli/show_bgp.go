@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
+	"nsfr/internal/wire/bgp"
 )
 
 func newShowSummaryCommand() *cobra.Command {
@@ -52,6 +53,9 @@ func printBGPSummary(output *textOutput, summary api.BGPSummary) {
 	for _, neighbor := range summary.Neighbors {
 		if neighbor.PolicyWarning != "" {
 			output.printLine("%s: %s", neighbor.Address, neighbor.PolicyWarning)
+		}
+		for _, warning := range listLimitWarnings(neighbor) {
+			output.printLine("%s: %s", neighbor.Address, warning)
 		}
 		for _, cause := range []string{neighbor.StateReason, neighbor.LastError} {
 			if !neighbor.IsUp() && cause != "" {
@@ -97,6 +101,16 @@ func showAllNeighbors(ctx context.Context, call invocation) error {
 	})
 }
 
+func listLimitWarnings(neighbor api.Neighbor) (warnings []string) {
+	for _, family := range neighbor.Families {
+		if family.NearPrefixLimit {
+			warnings = append(warnings, fmt.Sprintf("has sent %d of at most %d %s prefixes", family.ReceivedCount, family.MaximumPrefixes,
+				family.Family))
+		}
+	}
+	return warnings
+}
+
 func printNeighbor(output *textOutput, neighbor api.Neighbor) {
 	output.printLine("Neighbor %s, AS %d, on port %s", neighbor.Address, neighbor.AS, neighbor.Port)
 	output.printField("  Description", neighbor.Description)
@@ -111,7 +125,16 @@ func printNeighbor(output *textOutput, neighbor api.Neighbor) {
 	output.printField("  Import policy", cmp.Or(neighbor.ImportPolicy, "none"))
 	output.printField("  Export policy", cmp.Or(neighbor.ExportPolicy, "none"))
 	output.printField("  Warning", neighbor.PolicyWarning)
-	output.printField("  Maximum prefixes", fmt.Sprint(neighbor.MaximumPrefixes))
+	output.printField("  Warning", strings.Join(listLimitWarnings(neighbor), "; "))
+	output.printField("  Local AS", chooseText(neighbor.LocalAS == 0, "", fmt.Sprint(neighbor.LocalAS)))
+	if neighbor.Role != bgp.NoRole || neighbor.NeighborRole != bgp.NoRole {
+		output.printField("  Roles", fmt.Sprintf("local %s, neighbor %s", neighbor.Role, neighbor.NeighborRole))
+	}
+	var limits []string
+	for _, family := range neighbor.Families {
+		limits = append(limits, fmt.Sprintf("%d %s", family.MaximumPrefixes, family.Family))
+	}
+	output.printField("  Maximum prefixes", strings.Join(limits, ", "))
 	output.printField("  Attribute bytes", fmt.Sprintf("%d of at most %d", neighbor.AttributeBytes, neighbor.MaximumAttributeBytes))
 	output.printField("  Messages", fmt.Sprintf("%d received, %d sent", neighbor.Received.MessageCount, neighbor.Sent.MessageCount))
 	output.printField("  UPDATEs", fmt.Sprintf("%d received, %d sent", neighbor.Received.UpdateCount, neighbor.Sent.UpdateCount))

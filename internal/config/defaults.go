@@ -147,7 +147,7 @@ func (r *Router) setNeighborDefaults(neighbor *Neighbor, port *Port) {
 		TTLSecurity:           new(false),
 		EnforceFirstAS:        new(true),
 		EnforceLinkNextHop:    new(true),
-		MaximumPrefixes:       DefaultMaximumPrefixes,
+		MaximumPrefixes:       NewPrefixLimits(DefaultMaximumPrefixes),
 		MaximumAttributeBytes: DefaultMaximumAttributeBytes,
 	})
 	neighbor.Import, neighbor.Export = neighbor.Import.normalize(), neighbor.Export.normalize()
@@ -176,7 +176,7 @@ func (p *Peering) inherit(parent Peering) {
 	p.TTLSecurity = cmp.Or(p.TTLSecurity, parent.TTLSecurity)
 	p.EnforceFirstAS = cmp.Or(p.EnforceFirstAS, parent.EnforceFirstAS)
 	p.EnforceLinkNextHop = cmp.Or(p.EnforceLinkNextHop, parent.EnforceLinkNextHop)
-	p.MaximumPrefixes = cmp.Or(p.MaximumPrefixes, parent.MaximumPrefixes)
+	p.MaximumPrefixes.inherit(parent.MaximumPrefixes)
 	p.MaximumAttributeBytes = cmp.Or(p.MaximumAttributeBytes, parent.MaximumAttributeBytes)
 	p.UpdateSource = cmp.Or(p.UpdateSource, parent.UpdateSource)
 	p.Password = cmp.Or(p.Password, parent.Password)
@@ -184,5 +184,5 @@ func (p *Peering) inherit(parent Peering) {
 
 // HasDefaultPrefixLimit reports whether MaximumPrefixes is left at its default.
 func (p *Peering) HasDefaultPrefixLimit() bool {
-	return p.MaximumPrefixes == DefaultMaximumPrefixes
+	return p.MaximumPrefixes.IPv4 == DefaultMaximumPrefixes && p.MaximumPrefixes.IPv6 == DefaultMaximumPrefixes
 }

@@ -131,7 +131,7 @@ func (d *differ) compareValues(field path, before, after reflect.Value) {
 			d.compareValues(field.With(index), before.Index(index), after.Index(index))
 		}
 	case isAbsent(before) && isAbsent(after), reflect.DeepEqual(before.Interface(), after.Interface()):
-	case before.Kind() == reflect.Struct && !yamlfile.IsScalarType(before.Type()):
+	case before.Kind() == reflect.Struct && !yamlfile.IsScalarType(before.Type()) && before.Type() != reflect.TypeFor[PrefixLimits]():
 		afterFields := maps.Collect(yamlfile.IterateFields(after))
 		for tag, beforeField := range yamlfile.IterateFields(before) {
 			d.compareValues(field.With(tag.Name), beforeField, afterFields[tag])

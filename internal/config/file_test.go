@@ -84,6 +84,8 @@ func TestInheritCoversEveryField(t *testing.T) {
 			field.Set(reflect.New(field.Type().Elem()))
 		case reflect.Slice:
 			field.Set(reflect.MakeSlice(field.Type(), 1, 1))
+		case reflect.Struct:
+			field.Set(reflect.ValueOf(PrefixLimits{1, 2, 3}))
 		default:
 			field.Set(reflect.ValueOf('x').Convert(field.Type()))
 		}

@@ -192,7 +192,7 @@ type Peering struct {
 	// own link. A route server whose clients are behind other ports needs false.
 	EnforceLinkNextHop *bool `yaml:"enforce_link_next_hop,omitempty"`
 	// MaximumPrefixes limits the received prefixes of each family.
-	MaximumPrefixes int `yaml:"maximum_prefixes,omitempty"`
+	MaximumPrefixes PrefixLimits `yaml:"maximum_prefixes,omitempty,flow"`
 	// MaximumAttributeBytes limits the summed size of the distinct attribute sets
 	// of the received routes.
 	MaximumAttributeBytes int `yaml:"maximum_attribute_bytes,omitempty"`

@@ -117,8 +117,9 @@ func TestEmptyAndTruncatedValuesAreRefused(t *testing.T) {
 	} {
 		t.Run(test.replacement, func(t *testing.T) {
 			router := checkOnlyCommittedOpens(t, editBase(t, test.old, test.replacement), test.expectedError)
-			if neighbor := router.Neighbors[0]; neighbor.MaximumPrefixes != DefaultMaximumPrefixes || neighbor.MaximumAttributeBytes != DefaultMaximumAttributeBytes {
-				t.Errorf("limits = %d and %d, expected the defaults", neighbor.MaximumPrefixes, neighbor.MaximumAttributeBytes)
+			if neighbor := router.Neighbors[0]; !neighbor.HasDefaultPrefixLimit() ||
+				neighbor.MaximumAttributeBytes != DefaultMaximumAttributeBytes {
+				t.Errorf("limits = %v and %d, expected the defaults", neighbor.MaximumPrefixes, neighbor.MaximumAttributeBytes)
 			}
 		})
 	}

@@ -70,7 +70,7 @@ func (v *validator) checkPeering(field path, peering, group Peering) {
 		v.checkSeconds(field.With("hold_time"), *peering.HoldTime, minimumHoldTime, maximumHoldTime)
 	}
 	if peering.MaximumPrefixes != group.MaximumPrefixes {
-		v.require(peering.MaximumPrefixes >= 0, field.With("maximum_prefixes"), "%d is negative", peering.MaximumPrefixes)
+		v.checkPrefixLimits(field.With("maximum_prefixes"), peering.MaximumPrefixes)
 	}
 	if peering.MaximumAttributeBytes != group.MaximumAttributeBytes {
 		v.require(peering.MaximumAttributeBytes >= 0, field.With("maximum_attribute_bytes"), "%d is negative", peering.MaximumAttributeBytes)

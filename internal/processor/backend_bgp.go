@@ -66,9 +66,12 @@ func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
 		State:                 string(status.State),
 		StateReason:           n.getLinkReason(),
 		Since:                 status.Since,
+		LocalAS:               configured.LocalAS,
+		Role:                  configured.Role,
+		NeighborRole:          status.Negotiated.Open.Role,
 		ImportPolicy:          configured.Import.String(),
 		ExportPolicy:          configured.Export.String(),
-		MaximumPrefixes:       configured.MaximumPrefixes,
+		MaximumPrefixes:       configured.MaximumPrefixes.GetHighest(configured.Families...),
 		MaximumAttributeBytes: configured.MaximumAttributeBytes,
 		HoldTimeSeconds:       int(status.Negotiated.HoldTime.Seconds()),
 		Capabilities:          status.Negotiated.ListCapabilities(),
@@ -86,6 +89,8 @@ func (n *neighbor) describe(configured config.Neighbor) api.Neighbor {
 		state, routes := status.Families[family], counters.Families[family]
 		neighbor.Families = append(neighbor.Families, api.NeighborFamily{
 			Family:           family,
+			MaximumPrefixes:  configured.MaximumPrefixes.Get(family),
+			NearPrefixLimit:  configured.MaximumPrefixes.IsNear(family, routes.Received-routes.Stale),
 			ReceivedCount:    routes.Received,
 			AcceptedCount:    max(routes.Accepted-n.routes.CountUnreachablePaths(family), 0),
 			AdvertisedCount:  routes.Advertised,

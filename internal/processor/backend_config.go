@@ -39,8 +39,11 @@ func (p *processor) ListLimitResets(candidate *config.Router) (resets []config.R
 		if neighbor == nil || !slices.Contains([]session.State{session.StateEstablished, session.StateRestarting}, neighbor.peer.GetStatus().State) {
 			continue
 		}
-		if neighbor.routes.CheckMaximumPrefixes(configured.MaximumPrefixes) != nil {
-			reason := fmt.Sprintf("received routes exceed maximum_prefixes %d", configured.MaximumPrefixes)
+		if limits := configured.MaximumPrefixes; neighbor.routes.CheckMaximumPrefixes(limits) != nil {
+			reason := fmt.Sprintf("received routes exceed maximum_prefixes %d", limits.IPv4)
+			if limits.IPv6 != limits.IPv4 {
+				reason += fmt.Sprintf(" in ipv4 or %d in ipv6", limits.IPv6)
+			}
 			resets = append(resets, config.Reset{Neighbor: configured.Address, Reason: reason})
 		} else if neighbor.routes.GetCounters().AttributeBytes > configured.MaximumAttributeBytes {
 			reason := fmt.Sprintf("received attributes exceed maximum_attribute_bytes %d", configured.MaximumAttributeBytes)

@@ -34,7 +34,7 @@ type neighbor struct {
 	// continued is nil unless its connection was continued.
 	continued *replication.Continued
 	// inheritedLimit is the previous processor's fib.Neighbor.MaximumPrefixes.
-	inheritedLimit int
+	inheritedLimit config.PrefixLimits
 	// importTime is the inherited SuspectDeadline.
 	importTime time.Time
 	// adoptedAllStale lists the families in which the neighbor was restarting then without

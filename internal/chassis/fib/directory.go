@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"nsfr/internal/config"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/wire/route"
 )
@@ -65,9 +66,9 @@ type Neighbor struct {
 	ConnectionID uint64 `json:"connection_id,omitempty"`
 	// SettingsHash identifies the session settings under which the routes were received, or is 0.
 	SettingsHash uint64 `json:"settings_hash,omitempty"`
-	// MaximumPrefixes is the limit that has been applied to the routes, or 0 for none.
-	MaximumPrefixes int     `json:"maximum_prefixes,omitempty"`
-	Log             PathLog `json:"log,omitzero"`
+	// MaximumPrefixes holds the limits that have been applied to the routes, or 0 for none.
+	MaximumPrefixes config.PrefixLimits `json:"maximum_prefixes,omitzero"`
+	Log             PathLog             `json:"log,omitzero"`
 	// Swept lists the families whose sweep has begun during that connection. A successor finishes it, even without tables.
 	Swept route.FamilySet `json:"swept,omitzero"`
 	// HasReturned is set from the establishment of a connection until the neighbor restarts or

@@ -24,7 +24,7 @@ func (f *fixture) commitPrefixLimit(limit int) {
 	settings := *f.Topology.Routers[0].Config
 	settings.Neighbors = slices.Clone(settings.Neighbors)
 	for index := range settings.Neighbors {
-		settings.Neighbors[index].MaximumPrefixes = limit
+		settings.Neighbors[index].MaximumPrefixes.IPv4, settings.Neighbors[index].MaximumPrefixes.IPv6 = limit, limit
 	}
 	text, err := yamlfile.Marshal(&settings)
 	if err != nil {

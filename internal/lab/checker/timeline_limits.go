@@ -67,9 +67,9 @@ func listPossibleCauses(event record.SessionEvent) []bgp.ErrorCode {
 	return []bgp.ErrorCode{bgp.MaximumPrefixesReached, bgp.OutOfResources}
 }
 
-// mayExceedPrefixLimit reports whether session can have been sent more than limit prefixes of one
-// family during the run. Another router can send those of every emulated neighbor and every config.
-func (t *timeline) mayExceedPrefixLimit(session *sessionHistory, limit int) bool {
+// mayExceedPrefixLimit reports whether session can have been sent more prefixes of one family
+// than its limit during the run. Another router can send those of every emulated neighbor and every config.
+func (t *timeline) mayExceedPrefixLimit(session *sessionHistory, limits config.PrefixLimits) bool {
 	universe, sources := t.record.Universe, []*topology.Neighbor{session.Neighbor}
 	var counts [route.FamilyCount]int
 	if session.Neighbor == nil {
@@ -96,7 +96,7 @@ func (t *timeline) mayExceedPrefixLimit(session *sessionHistory, limit int) bool
 			counts[universe.GetFamily(uint32(index))]++
 		}
 	}
-	return slices.Max(counts[:]) > limit
+	return counts[route.IPv4] > limits.IPv4 || counts[route.IPv6] > limits.IPv6
 }
 
 // listConfigs returns the initial config of each router, and every committed one.

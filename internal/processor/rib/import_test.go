@@ -76,7 +76,7 @@ func TestUpdateWithBothEncodings(t *testing.T) {
 func TestMaximumPrefixes(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		config := makeNeighborConfig(0)
-		config.MaximumPrefixes = 10
+		config.MaximumPrefixes = makeLimits(10)
 		r.neighbors[0].Reconfigure(config)
 		r.announce(0, makePrefixes(0, 10)...)
 		r.announce(0, makePrefixes(0, 10)...)

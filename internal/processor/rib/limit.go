@@ -8,7 +8,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"nsfr/internal/config"
 	"nsfr/internal/processor/rib/prefixindex"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -69,7 +71,8 @@ func (l *limiter) updateLimits(r *RIB) {
 	defer l.mutex.Unlock()
 	var prefixCount, attributeSize, neighborCount int64
 	for neighbor := range r.topology.Load().iterateNeighbors {
-		prefixCount = max(prefixCount, cmp.Or(neighbor.maximumPrefixes.Load(), int64(l.minPrefixCount)*4/5))
+		prefixCount = max(prefixCount, int64(cmp.Or(neighbor.maximumPrefixes.Load().GetHighest(route.Families[:]...),
+			l.minPrefixCount*4/5)))
 		attributeSize = max(attributeSize, cmp.Or(neighbor.maximumAttributeBytes.Load(), maxSharedAttributeBytes))
 		neighborCount++
 	}
@@ -290,26 +293,27 @@ func (n *Neighbor) evict(cause error) {
 }
 
 // CheckMaximumPrefixes returns the error of Import if the routes that are not
-// stale exceed limit, a value for MaximumPrefixes, or CheckRetainedPrefixes or CheckUnresolvedPrefixes fails.
-func (n *Neighbor) CheckMaximumPrefixes(limit int) error {
+// stale exceed limits, a value for MaximumPrefixes, or CheckRetainedPrefixes or CheckUnresolvedPrefixes fails.
+func (n *Neighbor) CheckMaximumPrefixes(limits config.PrefixLimits) error {
 	for family, counters := range n.GetCounters().Families {
-		if limit > 0 && counters.Received-counters.Stale > limit {
+		if limit := limits.Get(route.Family(family)); limit > 0 && counters.Received-counters.Stale > limit {
 			return newMaximumPrefixesError(route.Family(family), limit)
 		}
-		if err := n.CheckRetainedPrefixes(route.Family(family), limit); err != nil {
+		if err := n.CheckRetainedPrefixes(route.Family(family), limits); err != nil {
 			return err
 		}
 	}
-	return n.CheckUnresolvedPrefixes(int(n.maximumPrefixes.Load()), limit)
+	return n.CheckUnresolvedPrefixes(*n.maximumPrefixes.Load(), limits)
 }
 
-// CheckUnresolvedPrefixes returns that error if limit is lower than appliedLimit, and the unresolved
+// CheckUnresolvedPrefixes returns that error if a limit is lower than the applied one, and the unresolved
 // entries that are known to be the neighbor's own exceed twice limit.
-func (n *Neighbor) CheckUnresolvedPrefixes(appliedLimit, limit int) error {
-	if limit == 0 || appliedLimit != 0 && appliedLimit <= limit {
-		return nil
-	}
+func (n *Neighbor) CheckUnresolvedPrefixes(appliedLimits, limits config.PrefixLimits) error {
 	for _, t := range n.rib.tables {
+		appliedLimit, limit := appliedLimits.Get(t.family), limits.Get(t.family)
+		if limit == 0 || appliedLimit != 0 && appliedLimit <= limit {
+			continue
+		}
 		if t.publishedCounts.Load().getUnresolvedCounts(n.source).pinned-limit > limit && t.countOwnUnresolved(n.source)-limit > limit {
 			return newMaximumPrefixesError(t.family, limit)
 		}
@@ -332,7 +336,8 @@ func (t *table) countOwnUnresolved(source route.SourceID) (entryCount int) {
 }
 
 // CheckRetainedPrefixes returns that error if all routes of family exceed twice limit.
-func (n *Neighbor) CheckRetainedPrefixes(family route.Family, limit int) error {
+func (n *Neighbor) CheckRetainedPrefixes(family route.Family, limits config.PrefixLimits) error {
+	limit := limits.Get(family)
 	if counters := n.GetCounters().Families[family]; limit > 0 && counters.Received-limit > limit {
 		return newMaximumPrefixesError(family, limit)
 	}
@@ -343,7 +348,8 @@ func (n *Neighbor) CheckRetainedPrefixes(family route.Family, limit int) error {
 // neighbor's maximum number of prefixes. With the stale routes, which repeated
 // restarts accumulate, the limit is twice that.
 func (in *adjRIBIn) storeWithinLimit(ids, cells, scratch []uint32) error {
-	limit := int(in.neighbor.maximumPrefixes.Load())
+	limit := in.neighbor.maximumPrefixes.Load().Get(in.table.family)
+	defer in.warnNearLimit()
 	for len(ids) > 0 {
 		count := len(ids)
 		if limit > 0 {
@@ -359,6 +365,18 @@ func (in *adjRIBIn) storeWithinLimit(ids, cells, scratch []uint32) error {
 		ids, cells = ids[count:], cells[count:]
 	}
 	return nil
+}
+
+// prefixWarningInterval separates the log lines about one neighbor and family that stays near its limit.
+const prefixWarningInterval = time.Hour
+
+func (in *adjRIBIn) warnNearLimit() {
+	n, family, prefixCount := in.neighbor, in.table.family, in.paths.Len()-in.staleCount
+	if limits := n.maximumPrefixes.Load(); n.logger != nil && limits.IsNear(family, prefixCount) {
+		n.prefixWarningLimits[family].Do(func() {
+			n.logger.Warn("the neighbor nears maximum_prefixes", "family", family, "prefix_count", prefixCount, "limit", limits.Get(family))
+		})
+	}
 }
 
 // newMaximumPrefixesError returns the Cease of RFC 4486 section 4, whose data is

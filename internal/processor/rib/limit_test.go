@@ -51,11 +51,26 @@ func TestAttributesThatPolicyCouldOverflowAreRejected(t *testing.T) {
 	})
 }
 
+var makeLimits = config.NewPrefixLimits
+
+func TestEachFamilyHasItsOwnPrefixLimit(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		changed := makeNeighborConfig(0)
+		changed.MaximumPrefixes = config.PrefixLimits{IPv4: 10, IPv6: 1}
+		r.neighbors[0].Reconfigure(changed)
+		r.announce(0, makePrefixes(0, 10)...)
+		r.announce(0, makePrefix(route.IPv6, 0))
+		assertEqual(t, "the error within the limits", r.neighbors[0].CheckMaximumPrefixes(changed.MaximumPrefixes), nil)
+		update := makePath(0, 1).appendUpdates(nil, true, []route.Prefix{makePrefix(route.IPv6, 1)})
+		assertNotification(t, r.sessions[0].Import(update), bgp.MaximumPrefixesReached)
+	})
+}
+
 func TestMaximumPrefixesBoundsRoutesOfRepeatedRestarts(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		const limit = 10
 		config := makeNeighborConfig(0)
-		config.MaximumPrefixes = limit
+		config.MaximumPrefixes = makeLimits(limit)
 		r.neighbors[0].Reconfigure(config)
 		for restart := range 2 {
 			r.announce(0, makePrefixes(restart*limit, limit)...)
@@ -178,7 +193,7 @@ func TestLargestUserOfAttributeBytesIsReset(t *testing.T) {
 // Each leak is smaller than a healthy feed and than maximum_prefixes.
 func TestLeaksThatFillTheTableTogetherResetOnlyOffenders(t *testing.T) {
 	const healthyCount, tableSize, sharedLimit = 8, 60_000, 100_000
-	runWithLimits(t, healthyCount+3, NeighborConfig{MaximumPrefixes: 80_000}, func(t *testing.T, r *limitedRouter) {
+	runWithLimits(t, healthyCount+3, NeighborConfig{MaximumPrefixes: makeLimits(80_000)}, func(t *testing.T, r *limitedRouter) {
 		r.importer.limiter.minPrefixCount = sharedLimit
 		r.importer.limiter.updateLimits(r.RIB)
 		announce := func(index, start, count int) error {

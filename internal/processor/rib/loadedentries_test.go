@@ -47,7 +47,7 @@ func TestLowerPrefixLimitCountsNoEntryWithAGuessedSource(t *testing.T) {
 		r.sessions[0].withdraw(t, guessed...)
 		assertEqual(t, "source on the backup port", r.getSourceIndex(guessed[0]), 1)
 		r.switchOver()
-		assertEqual(t, "exceeds the limit 2", r.neighbors[1].CheckUnresolvedPrefixes(appliedLimit, 2) != nil, false)
-		assertEqual(t, "exceeds the limit 1", r.neighbors[1].CheckUnresolvedPrefixes(appliedLimit, 1) != nil, true)
+		assertEqual(t, "exceeds the limit 2", r.neighbors[1].CheckUnresolvedPrefixes(makeLimits(appliedLimit), makeLimits(2)) != nil, false)
+		assertEqual(t, "exceeds the limit 1", r.neighbors[1].CheckUnresolvedPrefixes(makeLimits(appliedLimit), makeLimits(1)) != nil, true)
 	})
 }

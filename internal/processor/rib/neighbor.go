@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"nsfr/internal/config"
 	"nsfr/internal/wire/route"
 )
 
@@ -24,10 +25,13 @@ type Neighbor struct {
 	logger *slog.Logger
 	// malformedLogLimit limits the log lines about malformed UPDATEs.
 	malformedLogLimit rate.Sometimes
+	// prefixWarningLimits limits those about a family that nears its prefix limit.
+	prefixWarningLimits [route.FamilyCount]rate.Sometimes
 	// absent holds the Adj-RIBs-Out from the end of a stream until the next one or Flush. exportTable.mutex guards each.
 	absent [route.FamilyCount]*adjRIBOut
 	// maximumPrefixes and maximumAttributeBytes are copies from config.
-	maximumPrefixes, maximumAttributeBytes atomic.Int64
+	maximumPrefixes       atomic.Pointer[config.PrefixLimits]
+	maximumAttributeBytes atomic.Int64
 	// baselinePathCounts is the state of recordPathCounts.
 	baselinePathCounts [route.FamilyCount]atomic.Int64
 	// hasLinkLocalPeer is set if the IPv6 peer address of the neighbor's port is link-local.
@@ -59,6 +63,9 @@ func (tx *Transaction) AddNeighbor(config NeighborConfig) *Neighbor {
 	r := tx.rib
 	n := &Neighbor{rib: r, source: config.Source, address: config.Address, as: config.AS, logger: config.Logger}
 	n.malformedLogLimit.Interval = malformedLogInterval
+	for family := range n.prefixWarningLimits {
+		n.prefixWarningLimits[family].Interval = prefixWarningInterval
+	}
 	n.setConfig(config)
 	for family, table := range r.tables {
 		n.received[family] = newAdjRIBIn(table, n)
@@ -118,7 +125,7 @@ func (n *Neighbor) setConfig(config NeighborConfig) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.config = config
-	n.maximumPrefixes.Store(int64(config.MaximumPrefixes))
+	n.maximumPrefixes.Store(new(config.MaximumPrefixes))
 	n.maximumAttributeBytes.Store(int64(config.MaximumAttributeBytes))
 	n.hasLinkLocalPeer.Store(isLinkScoped(n.rib.topology.Load().getPort(config.Port).Peers[route.IPv6]))
 	if n.stream != nil && !n.stream.isDetached.Load() {

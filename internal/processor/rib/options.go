@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/wire/route"
 )
@@ -114,7 +115,8 @@ type NeighborConfig struct {
 	// MaximumPrefixes limits the received routes of each family, not counting
 	// stale ones. MaximumAttributeBytes limits the stored size of their distinct
 	// attribute sets in both families. With 0, only the shared limits apply.
-	MaximumPrefixes, MaximumAttributeBytes int
+	MaximumPrefixes       config.PrefixLimits
+	MaximumAttributeBytes int
 	// OnLimitExceeded, unless nil, is called on a new goroutine after the RIB has
 	// deleted the neighbor's routes because of MaximumAttributeBytes or a shared
 	// limit. It must reset the session with the *bgp.Notification that cause wraps.
