@@ -25,7 +25,12 @@ func getIntegerVariable(name string, defaultValue int) int {
 }
 
 // TestRandomSchedule runs episodes of overlapping random faults, and checks the record after each.
-func TestRandomSchedule(t *testing.T) {
+func TestRandomSchedule(t *testing.T) { runRandomSchedule(t, true) }
+
+// With the default silence timeout, the short stalls of an active processor may replace it too.
+func TestRandomScheduleWithSilenceTimeout(t *testing.T) { runRandomSchedule(t, false) }
+
+func runRandomSchedule(t *testing.T, usesHeartbeatTimeout bool) {
 	seed := uint64(getIntegerVariable("RECORD_SEED", 0))
 	if seed == 0 {
 		t.Skip("RECORD_SEED is not set")
@@ -35,6 +40,11 @@ func TestRandomSchedule(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := newRouter(t, getIntegerVariable("RECORD_NONSTOP", 1) == 1, time.Duration(getIntegerVariable("RECORD_GRACE_SECONDS", 40))*time.Second, getIntegerVariable("RECORD_PREFIXES", 20000))
+	r.initialSettings.UsesHeartbeatTimeout = usesHeartbeatTimeout
+	takeoverCauses := `active[^:]|active$|both|switchover`
+	if !usesHeartbeatTimeout {
+		takeoverCauses += `|stall processor (0 \(active: 0|1 \(active: 1)`
+	}
 	for index := range getIntegerVariable("RECORD_NEIGHBORS", 20) {
 		s := r.addSpeaker(speakerOptions{
 			card: index % cardCount, isInternal: index%5 == 3, isReflectorClient: index%10 == 3, noGracefulRestart: index%7 == 5 && seed%3 != 0, noNotificationBit: index%9 == 4,
@@ -136,7 +146,7 @@ func TestRandomSchedule(t *testing.T) {
 		e.checkRecord(before, paths)
 		r.checkConfigRecord()
 		epochCount := r.getRedundancy().Epoch.Counter - epochBefore.Counter
-		if epochCount > 0 && !regexp.MustCompile(`active[^:]|active$|both|switchover`).MatchString(strings.Join(e.descriptions, ";")) {
+		if epochCount > 0 && !regexp.MustCompile(takeoverCauses).MatchString(strings.Join(e.descriptions, ";")) {
 			r.reportViolation("needless-switchover", "%d new epochs", epochCount)
 		}
 		if history := r.getRedundancy().Switchovers; epochCount == 1 && len(history) > 0 && e.processorFaultCount == 1 {
