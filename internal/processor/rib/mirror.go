@@ -49,7 +49,7 @@ type mirroredEntry struct {
 // hasAttributes reports whether the prefix is known to be advertised with
 // fingerprint. An entry without one may have been unresolved, with any attributes.
 func (e *mirroredEntry) hasAttributes(fingerprint uint64) bool {
-	return e.fingerprint == fingerprint && (fingerprint != 0 || e.entry.Source == route.NoSource)
+	return e.fingerprint == fingerprint && (fingerprint != 0 || e.entry.Source == route.NoSource || e.entry.IsIGPRoute())
 }
 
 // changesOnlyForwarding reports whether change replaces a port or the stale mark,
