@@ -102,10 +102,8 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 		var finishLogging func(error)
 		settings.logger, finishLogging = startLogging(supervisor.NewLogWriter(settings.stateDirectory, os.Stderr), member.String(), *level)
 		defer func() { finishLogging(err) }()
-		if member.IsProcessor() {
-			if err := exitnotify.Start(); err != nil {
-				settings.logger.Warn("a crash of this process will be noticed only after its memory is freed", "error", err)
-			}
+		if err := exitnotify.Start(); err != nil {
+			settings.logger.Warn("a crash of this process will be noticed only after its memory is freed", "error", err)
 		}
 		unlock, err := supervisor.LockDirectory(settings.stateDirectory)
 		if err != nil {

@@ -126,10 +126,10 @@ func (n *Node) closeLink(member fabric.Member) {
 	}
 }
 
-// watchExit reports the exit of a processor before the kernel has freed its memory
-// and closed its link. It is called under the mutex only.
+// watchExit reports the exit of a process before the kernel has freed its memory, released its packet
+// sockets and closed its link. It is called under the mutex only.
 func (n *Node) watchExit(member fabric.Member, id exitnotify.ID) {
-	if !member.IsProcessor() || id == 0 || id == n.watchedNotifiers[member] {
+	if id == 0 || id == n.watchedNotifiers[member] {
 		return
 	}
 	n.watchedNotifiers[member] = id

@@ -64,8 +64,8 @@ type Node struct {
 	cpuSample cpuSample
 	// stalledAccessCount is the number of calls of accessDisk that are overdue.
 	stalledAccessCount int
-	// watchedNotifiers has, for each processor, the exit notifier that was watched last.
-	watchedNotifiers [fabric.ProcessorCount]exitnotify.ID
+	// watchedNotifiers has, for each member, the exit notifier that was watched last.
+	watchedNotifiers [fabric.ProcessorCount + fabric.MaximumCardCount]exitnotify.ID
 
 	*processorState // Nil on a card.
 }
