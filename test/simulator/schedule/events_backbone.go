@@ -176,11 +176,15 @@ func (c *cardMember) checkBackboneSample(status *linecard.VirtualStatus) {
 	}
 }
 
-func (s *schedule) explainBackup(prefix, backup int, expiryHorizon model.Time) bool {
-	if backup != model.NoSource && backup < s.loopbackCount && s.model.IsRecovering() {
-		return s.model.ExplainRecursiveBackup(prefix, s.loopbackCount, expiryHorizon)
+// explainBackup lets a recovery keep a recursive backup that the card cannot resolve, since that forwards nothing.
+func (c *cardMember) explainBackup(prefix, backup int, expiryHorizon model.Time) bool {
+	if backup == model.NoSource || backup >= c.loopbackCount || !c.model.IsRecovering() {
+		return c.model.ExplainBackup(prefix, backup, expiryHorizon)
 	}
-	return s.model.ExplainBackup(prefix, backup, expiryHorizon)
+	isResolved := slices.ContainsFunc(c.resolutions[c.slot], func(resolution api.ISISRoute) bool {
+		return resolution.Prefix == getLoopbackPrefix(backup, model.GetFamily(prefix))
+	})
+	return !isResolved || c.model.ExplainRecursiveBackup(prefix, c.loopbackCount, expiryHorizon)
 }
 
 // replaceMovedConnections stands for the second connection that the router opens, since a neighbor serves one at a time.
