@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} is at {{ $value | humanizePercentage }} of its prefix limit on {{ $labels.router }}"
 
+      - alert: RPKICacheDown
+        expr: nsfr_rpki_cache_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.router }} gets no records from the RPKI cache {{ $labels.cache }}"
+
       - alert: NearMaximumAttributeBytes
         expr: nsfr_bgp_peer_attribute_bytes / (nsfr_bgp_peer_attribute_bytes_limit > 0) > 0.9
         for: 5m
