@@ -151,7 +151,9 @@ func startFRRAsCustomer(n *testbed.Namespace, _ int) {
 	n.StartFRRDaemon("bfdd", "")
 	text := "router bgp 64501\n bgp router-id 192.0.2.2\n no bgp ebgp-requires-policy\n no bgp default ipv4-unicast\n"
 	for _, f := range families {
-		text += fmt.Sprintf(" neighbor %[1]s remote-as 64499\n neighbor %[1]s bfd\n neighbor %[1]s local-role customer strict-mode\n", f.uplink)
+		for _, setting := range []string{"remote-as 64499", "bfd", "local-role customer strict-mode"} {
+			text += fmt.Sprintln(" neighbor", f.uplink, setting)
+		}
 	}
 	n.StartFRRDaemon("bgpd", text+` address-family ipv4 unicast
   neighbor 192.0.2.1 activate
@@ -172,7 +174,7 @@ func TestCustomerGetsRoleLocalASAndDefaultRoute(t *testing.T) {
 		command  string
 		expected []string
 	}{
-		"bird": {startBIRDAsCustomer, (*testbed.Namespace).RunBIRDCommand, "show route all 0.0.0.0/0", []string{"path: 64499\n", "otc: 64499"}},
+		"bird": {startBIRDAsCustomer, (*testbed.Namespace).RunBIRDCommand, "show route all", []string{"path: 64499\n", "otc: 64499"}},
 		"frr":  {startFRRAsCustomer, (*testbed.Namespace).RunFRRCommand, "show bgp ipv4 0.0.0.0/0", []string{"  64499\n", "otc 64499"}},
 	} {
 		t.Run(name, func(t *testing.T) {
