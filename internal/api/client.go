@@ -115,14 +115,17 @@ func (c *Client) send(ctx context.Context, member fabric.Member, path string, bo
 	return c.sendRequest(ctx, member.String(), c.getBaseURL(member)+path, body)
 }
 
-// sendRequest uses GET if body is nil, and POST otherwise. Errors call the server peer.
+// sendRequest uses GET if body is nil, PUT for an io.Reader, and POST otherwise. Errors call the server peer.
 func (c *Client) sendRequest(ctx context.Context, peer, address string, body any) (io.ReadCloser, error) {
-	method, payload := http.MethodGet, new(bytes.Buffer)
-	if body != nil {
-		method = http.MethodPost
-		if err := json.NewEncoder(payload).Encode(body); err != nil {
+	method, payload := http.MethodGet, io.Reader(nil)
+	if content, isStream := body.(io.Reader); isStream {
+		method, payload = http.MethodPut, content
+	} else if body != nil {
+		encoded, err := json.Marshal(body)
+		if err != nil {
 			return nil, convertError(err, ErrInvalid)
 		}
+		method, payload = http.MethodPost, bytes.NewReader(encoded)
 	}
 	request, err := http.NewRequestWithContext(ctx, method, address, payload)
 	if err != nil {

@@ -96,6 +96,7 @@ func (h *processorHandler) addManagementRoutes(s *server) {
 		settings, _ := h.backend.GetManagement()
 		return settings.Tokens
 	}
+	h.addUpgradeRoutes(s)
 	handleQuery(s, "GET "+managementWatchPath, h.watchManagement)
 	handleQuery(s, "GET /v1/management", func(request *http.Request) (ManagementStatus, error) {
 		if h.backend.GetRole().Role != RoleActive {

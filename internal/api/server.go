@@ -20,6 +20,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/platform/buildinfo"
 	"nsfr/internal/platform/logqueue"
+	"nsfr/internal/platform/release"
 )
 
 // Limits that keep clients from exhausting a process.
@@ -118,6 +119,7 @@ type server struct {
 	listTokens  func() []config.Token
 	fingerprint string
 	logger      *slog.Logger
+	releases    release.Store
 	dumpSlots   *semaphore.Weighted
 	bodyMemory  *semaphore.Weighted
 }
@@ -129,6 +131,7 @@ func newServer(options ServerOptions, handler Handler) *server {
 		listTokens:  func() []config.Token { return nil },
 		fingerprint: GetFingerprint(options.Credentials.CertificatePEM),
 		logger:      options.Logger,
+		releases:    newReleaseStore(options),
 		dumpSlots:   semaphore.NewWeighted(maximumDumpCount),
 		bodyMemory:  semaphore.NewWeighted(bodyMemoryLimit),
 	}
@@ -146,6 +149,7 @@ func newServer(options ServerOptions, handler Handler) *server {
 		WriteError(writer, Errorf(ErrNotFound, "%s has no endpoint %s %q", options.Member, request.Method, request.URL.Path))
 	})
 	s.addDiagnosticRoutes(options)
+	s.addExecutableRoutes()
 	handler.addRoutes(s)
 	return s
 }
@@ -171,6 +175,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	defer connection.endRequest()
+	extendUploadTimeout(writer, request)
 	// URL.Query omits a malformed parameter, which would widen the request.
 	if _, err := url.ParseQuery(request.URL.RawQuery); err != nil {
 		WriteError(writer, Errorf(ErrInvalid, "query %q: %v", request.URL.RawQuery, err))

@@ -13,6 +13,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/config"
+	"nsfr/internal/platform/yamlfile"
 )
 
 var completeYAMLFiles = cobra.FixedCompletions([]string{"yaml", "yml"}, cobra.ShellCompDirectiveFilterFileExt)
@@ -132,17 +133,24 @@ func addMergeFlag(command *cobra.Command) *bool {
 	return command.Flags().Bool("merge", false, "FILE holds only the settings to change")
 }
 
+// readConfigText returns the text to submit for the config file at path.
+func readConfigText(path string) (string, error) {
+	text, err := config.ReadFile(path)
+	if err == nil && !utf8.Valid(text) { // JSON would replace the invalid bytes.
+		_, parseError := yamlfile.Parse(path, text)
+		err = cmp.Or(parseError, fmt.Errorf("%s is not UTF-8", path))
+	}
+	return string(text), err
+}
+
 // submitFile passes the text of a config file to submit, and leaves its validation
 // to the router. It parses only an invalid text, for an error that names the file.
 func submitFile[Result any](path string, isMerge bool, submit func(text string) (Result, error)) (result Result, err error) {
-	text, err := config.ReadFile(path)
+	text, err := readConfigText(path)
 	if err != nil {
 		return result, err
 	}
-	err = api.Errorf(api.ErrInvalid, "%s is not UTF-8", path)
-	if utf8.Valid(text) { // JSON would replace the invalid bytes.
-		result, err = submit(string(text))
-	}
+	result, err = submit(text)
 	if detail, isInChange := strings.CutPrefix(fmt.Sprint(err), api.ChangeName+":"); isInChange && isMerge {
 		err = api.Errorf(api.ErrInvalid, "%s:%s", path, detail)
 	} else if errors.Is(err, api.ErrInvalid) && !isMerge {

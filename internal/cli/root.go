@@ -50,9 +50,11 @@ func newRootCommand() *cobra.Command {
 		newDrainCommand(),
 		newUndrainCommand(),
 		newMRTCommand(),
+		newUpgradeCommand(),
 		newTokenCommand(),
 		newSupportBundleCommand(),
 	)
+	addSection(root, "Operate a fleet:", newFleetCommand())
 	addSection(root, "Test and measure:",
 		newDemoCommand(),
 		newLabCommand(),

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/config"
+	"nsfr/internal/platform/release"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/supervisor"
 )
@@ -50,7 +51,7 @@ func runRouter(ctx context.Context, configPath string, options supervisor.Option
 	if options.StateDirectory, err = findStateDirectory(configPath); err != nil {
 		return cmp.Or(configError, err)
 	}
-	if options.Executable, err = os.Executable(); err != nil {
+	if options.Executable, err = release.PublishInstalledPath(); err != nil {
 		return err
 	}
 	if err := os.Setenv(routerNameVariable, name); err != nil {

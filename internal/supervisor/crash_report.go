@@ -27,6 +27,9 @@ const (
 // reportExit saves the report of a process that has crashed, and later adds its effect. It does not wait for the disk.
 // status is nil for an adopted process.
 func (c *child) reportExit(ctx context.Context, pid int, status *syscall.WaitStatus, output *crashreport.Output) {
+	if status == nil {
+		status = reapProcess(pid)
+	}
 	exit := crashreport.Exit{Process: c.member.String(), PID: pid, Time: time.Now(), Status: status, FollowsOOMKill: c.exit.followsOOMKill}
 	if c.exit.wasStopped {
 		exit.KillReason = "a signal or a debugger had stopped the process, so the supervisor killed it"
@@ -38,6 +41,7 @@ func (c *child) reportExit(ctx context.Context, pid int, status *syscall.WaitSta
 		return
 	}
 	go func() {
+		c.revertUpgrade(&report)
 		directory := c.options.StateDirectory
 		if err := report.Save(directory); err != nil {
 			c.logger.Warn("cannot save the crash report", "cause", report.Cause, "detail", report.Detail, "error", err)

@@ -67,7 +67,7 @@ func (e *executable) readProtocol() (int, error) {
 	defer cancel()
 	command := exec.CommandContext(ctx, e.getPath(), "version", "--json")
 	var output bytes.Buffer
-	command.Stdout, command.WaitDelay = &output, time.Second
+	command.Args[0], command.Stdout, command.WaitDelay = "nsfr", &output, time.Second
 	forkMutex.Lock()
 	err := command.Start()
 	forkMutex.Unlock()
@@ -105,10 +105,11 @@ func (e *executable) checkSuccessor(next *executable) error {
 
 // selectExecutable updates c.executable, and returns the path with which to start the next process.
 func (c *child) selectExecutable() (path string, err error) {
-	installed, err := openExecutable(c.options.Executable)
+	selectedPath := c.options.getReleases().GetSelectedPath()
+	installed, err := openExecutable(selectedPath)
 	if c.executable == nil {
 		c.executable = installed
-		return c.options.Executable, err
+		return selectedPath, err
 	}
 	if err == nil {
 		err = c.executable.checkSuccessor(installed)
@@ -121,5 +122,5 @@ func (c *child) selectExecutable() (path string, err error) {
 		c.logger.Warn("the process keeps the running release, because the installed executable cannot join the router", "error", err)
 		return c.executable.getPath(), nil
 	}
-	return c.options.Executable, nil
+	return selectedPath, nil
 }

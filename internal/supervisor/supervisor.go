@@ -119,6 +119,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	children[1].getCrashRecord = children[0].getCrashRecord
 	go serveLinks(listener, children)
+	go followUpgrades(ctx, options)
 	go restoreLostFiles(ctx, options, files, history)
 	gatewayOptions := api.ServerOptions{Credentials: files.Credentials, Logger: options.Logger, StateDirectory: options.StateDirectory}
 	if machine.self == fabric.CardMachine {

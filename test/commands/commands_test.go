@@ -9,6 +9,7 @@ package commands
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,6 +26,8 @@ import (
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/cli"
+	"nsfr/internal/platform/crashreport"
+	"nsfr/internal/platform/release"
 	"nsfr/internal/supervisor"
 )
 
@@ -41,7 +44,29 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"nsfr": func() { os.Exit(cli.Execute()) }})
+	testscript.Main(m, map[string]func(){"nsfr": runCommand})
+}
+
+// failingSuffix ends a copy of this executable that passes every check of an upgrade, and then fails as a processor.
+const failingSuffix = "fails as a processor\n"
+
+func runCommand() {
+	if len(os.Args) > 1 && os.Args[1] == "processor" && hasSuffix(release.OwnPath, failingSuffix) {
+		_ = crashreport.Start() // The script checks the report.
+		panic(failingSuffix)
+	}
+	os.Exit(cli.Execute())
+}
+
+func hasSuffix(path, suffix string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, _ = file.Seek(-int64(len(suffix)), io.SeekEnd) // The content then differs.
+	content, _ := io.ReadAll(file)
+	return string(content) == suffix
 }
 
 func TestScripts(t *testing.T) {

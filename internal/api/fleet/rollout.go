@@ -20,7 +20,7 @@ const (
 	checkConcurrency = 64
 	// requestTimeout bounds one query, and stepTimeout one call of a Change.
 	requestTimeout = 10 * time.Second
-	stepTimeout    = 5 * time.Minute
+	stepTimeout    = 15 * time.Minute
 	healthInterval = 500 * time.Millisecond
 	// maximumListedCount bounds the lists in an error.
 	maximumListedCount = 10

@@ -50,8 +50,9 @@ type Record struct {
 	Version   int       `json:"version"`
 	StartedAt time.Time `json:"started_at"`
 	Options   Options   `json:"options"`
-	// Commit is the change.
-	Commit *Commit `json:"commit,omitempty"`
+	// One of Commit and Upgrade is the change.
+	Commit  *Commit  `json:"commit,omitempty"`
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
 	// IsReversed is set once a rollback has begun.
 	IsReversed bool       `json:"is_reversed,omitempty"`
 	Routers    []Progress `json:"routers"`
@@ -60,6 +61,8 @@ type Record struct {
 func (r *Record) getChange() Change {
 	if r.Commit != nil {
 		return r.Commit
+	} else if r.Upgrade != nil {
+		return r.Upgrade
 	}
 	return nil
 }
