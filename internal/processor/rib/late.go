@@ -45,7 +45,9 @@ func (l *LateInput) FinishFamilies(families ...route.Family) {
 		for _, family := range families {
 			t := r.tables[family]
 			for _, id := range l.ids[family] {
-				delete(t.lateInputs, id)
+				if t.lateInputs[id] == l { // A later promotion may have deferred id again.
+					delete(t.lateInputs, id)
+				}
 				if id < t.index.GetIDLimit() {
 					t.markDirty(id)
 				}

@@ -68,6 +68,7 @@ func (out *adjRIBOut) confirmWatermark(watermark Watermark, lost *bitset.Set) er
 	if lost.Len() > 0 {
 		out.scheduleLostChanges(lost)
 	}
+	out.extendPresumption()
 	if watermark.IsEndOfRIBSent {
 		out.isEndOfRIBRequested.Store(true)
 		out.endOfRIBVersion, out.holdsStaleRoutes, progress.watermark.IsEndOfRIBSent = 0, false, true

@@ -31,9 +31,14 @@ func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *
 		out.scheduleEarlierRoutes(&out.owed, exportPosition{e.position.version - 1, watermark.Sequence})
 	}
 	progress.refreshRequest, out.owedCopy = max(progress.refreshRequest, watermark.Refresh), owedCopy{}
+	out.extendPresumption()
+}
+
+// extendPresumption keeps the presumption until everything that is due now has been sent.
+func (out *adjRIBOut) extendPresumption() {
 	if len(out.presumedRules) > 0 {
-		e.position.version++
-		out.presumedVersion = e.position.version
+		out.table.export.position.version++
+		out.presumedVersion = out.table.export.position.version
 	}
 }
 
