@@ -23,8 +23,10 @@ func needsCompaction(replacedCount, setCount, pathCount int) bool {
 // counts divided by divisor.
 func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) {
 	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled() || t.isStoreFull || t.isCompactionDue.Load(),
-		t.newUnusedCount/divisor > minUnusedCount+t.index.Len()/256 && !t.index.IsPinned()
+		t.newUnusedCount/divisor > t.getReclamationThreshold() && !t.index.IsPinned()
 }
+
+func (t *table) getReclamationThreshold() int { return minUnusedCount + t.index.Len()/256 }
 
 // reclaimMemory frees Loc-RIB attributes and prefix IDs. It runs between passes.
 func (t *table) reclaimMemory() {

@@ -6,15 +6,20 @@ import "time"
 // many prefixes whose withdrawals were still on their way.
 const reclamationRetryInterval = time.Second
 
-// scheduleReclamation keeps a table from holding many unused prefixes until its
-// next change. The caller holds the selection lock.
+// scheduleReclamation precedes reclaimMemory. A large reclamation is followed by another, however few prefixes
+// it leaves, so that a table does not hold them until its next change. The caller holds the selection lock.
 func (t *table) scheduleReclamation() {
 	if t.isReclamationScheduled || t.unused.Len() <= minUnusedCount+t.index.Len()/32 {
 		return
 	}
 	t.isReclamationScheduled = true
 	time.AfterFunc(reclamationRetryInterval, func() {
-		t.rib.runBetweenBatches(func() { t.isReclamationScheduled, t.newUnusedCount = false, t.unused.Len() })
+		t.rib.runBetweenBatches(func() {
+			t.isReclamationScheduled = false
+			if t.unused.Len() > 0 {
+				t.newUnusedCount = max(t.unused.Len(), t.getReclamationThreshold()+1)
+			}
+		})
 	})
 }
 

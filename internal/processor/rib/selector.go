@@ -190,10 +190,10 @@ func (s *selector) runPass(interval time.Duration) {
 	for _, table := range s.rib.tables {
 		table.limitRecords()
 		table.scheduleCompaction()
+		table.scheduleReclamation()
 		table.reclaimMemory()
 		table.limitRetainedPrefixes()
 		table.recordPathCounts()
-		table.scheduleReclamation()
 	}
 }
 
