@@ -39,6 +39,8 @@ type source struct {
 	// doubtTime is the last time at which something permitted the router to delete all paths, and
 	// forgetTime the last at which it may have lost them with its tables.
 	doubtTime, forgetTime Time
+	// lateTime is the last time at which the router selected without input that only the neighbor's card had.
+	lateTime Time
 }
 
 type revision struct {
@@ -190,6 +192,9 @@ func (m *Model) AllowFlush(index int) {
 	}
 	m.leniencyTime = min(m.leniencyTime, s.doubtTime)
 }
+
+// AllowEarlierPaths records that a successor lacks input of the neighbor that its predecessor has applied.
+func (m *Model) AllowEarlierPaths(index int) { m.sources[index].lateTime = m.getTime() }
 
 // MayFlush reports whether the effect of an AllowFlush can still appear.
 func (m *Model) MayFlush(index int) bool { return m.sources[index].doubtTime > m.settledTime }

@@ -25,7 +25,8 @@ func (s *schedule) crashBesideLateCard() bool {
 	}
 	c.isIsolated = true
 	endDisturbance := s.disturb(2 * time.Second)
-	if s.drawChance(0.5) {
+	hasLead := s.drawChance(0.5)
+	if hasLead {
 		s.count("late card with the last batches")
 		lead := s.drawDuration(300*time.Millisecond, 1400*time.Millisecond)
 		s.block("the FIB stream of the other processes", lead+500*time.Millisecond, func(link *virtual.Link) bool {
@@ -44,7 +45,7 @@ func (s *schedule) crashBesideLateCard() bool {
 	s.expectTakeover(before)
 	s.kill(&active.member)
 	s.repairAfter(s.drawRestartDelay(), func() { s.startProcessor(active.slot) })
-	s.runAfter(cardlink.ContinuationTimeout, func() { s.allowLatePathsAfterCommit(c) })
+	s.runAfter(cardlink.ContinuationTimeout, func() { s.allowLatePaths(c, hasLead) })
 
 	services := []fabric.Service{fabric.ServiceCardControl, fabric.ServiceRelay}
 	services = drawOne(s, services, services, services[:1], services[1:])
@@ -63,10 +64,14 @@ func (s *schedule) crashBesideLateCard() bool {
 	return true
 }
 
-// allowLatePathsAfterCommit precedes the promotion. A path that the cards lack may have been withdrawn
+// allowLatePaths precedes the promotion. A path that the cards lack may have been withdrawn
 // by the late input, or admitted by the commit. The successor cannot tell, and omits it until the card answers.
-func (s *schedule) allowLatePathsAfterCommit(c *cardMember) {
+// If the standby lags, its paths may also be older than what the predecessor has selected from.
+func (s *schedule) allowLatePaths(c *cardMember, isStandbyBehind bool) {
 	for _, n := range s.neighbors {
+		if n.getCardSlot() == c.slot && isStandbyBehind {
+			s.model.AllowEarlierPaths(n.index)
+		}
 		if n.getCardSlot() == c.slot && s.model.HasUnsettledCommit() {
 			n.allowFlush()
 		}
