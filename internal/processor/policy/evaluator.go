@@ -70,8 +70,9 @@ func compileChanges(set config.Set) changes {
 // Evaluator holds the scratch memory for applying policies. The zero value is
 // ready for use by one goroutine at a time.
 type Evaluator struct {
-	scratch   []byte
-	isPresent []bool
+	patternRuns []patternRun
+	scratch     []byte
+	isPresent   []bool
 	// matchedChanges belong to the terms that the last route matched.
 	matchedChanges []*changes
 	candidates     []uint32
@@ -202,14 +203,22 @@ func (e *Evaluator) matchTerms(policy *Policy, attributes *bgp.Attributes, listM
 	if policy.index != nil {
 		candidates = e.findCandidates(policy.index, attributes, listMask)
 	}
-	for _, index := range candidates {
+	isBatched := len(candidates) >= minBatchedTermCount && isOneSequence(attributes.ASPath)
+	var mismatches uint32
+	for position, index := range candidates {
+		if isBatched && position%patternBatchSize == 0 {
+			mismatches = e.findMismatches(policy.terms, candidates[position:], attributes.ASPath)
+		}
+		if mismatches>>(position%patternBatchSize)&1 != 0 {
+			continue
+		}
 		term := &policy.terms[index]
 		// The cheapest conditions come first.
 		if listMask&term.listMask != term.listMask ||
 			!term.communities.isEmpty() && !term.communities.intersects(attributes.Communities) ||
 			!term.largeCommunities.isEmpty() && !term.largeCommunities.intersects(attributes.LargeCommunities) ||
 			term.further != nil && !term.further.matches(policy, attributes) ||
-			term.pattern != nil && !term.pattern.matches(attributes.ASPath) {
+			term.pattern != nil && (!isBatched || term.pattern.states == nil) && !term.pattern.matches(attributes.ASPath) {
 			continue
 		}
 		e.matchedChanges = append(e.matchedChanges, &term.changes)

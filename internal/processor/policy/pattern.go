@@ -89,8 +89,7 @@ func (p *pathPattern) matches(path []byte) bool {
 	if p.states == nil {
 		return p.expression.Match(bgp.AppendASPathText(nil, path))
 	}
-	isOneSequence := len(path) > 2 && bgp.SegmentType(path[0]) == bgp.SegmentSequence && len(path) == 2+4*int(path[1])
-	if p.filter != nil && isOneSequence && !p.filter.mayContainAny(path[2:]) {
+	if p.filter != nil && isOneSequence(path) && !p.filter.mayContainAny(path[2:]) {
 		return false
 	}
 	state := pathpattern.StartState

@@ -110,3 +110,52 @@ func BenchmarkPattern(b *testing.B) {
 		}
 	}
 }
+
+func TestBatchAgreesWithEachPattern(t *testing.T) {
+	random, evaluator := rand.New(rand.NewPCG(3, 3)), new(Evaluator)
+	for range 50 {
+		terms, candidates := make([]term, patternBatchSize), make([]uint32, patternBatchSize)
+		for index := range terms {
+			terms[index].pattern, candidates[index] = mustCompilePattern(t, generateTerm(random, index).Match.ASPath), uint32(index)
+		}
+		for range 100 {
+			path := generateIndexedAttributes(random).ASPath
+			if !isOneSequence(path) {
+				continue
+			}
+			mismatches := evaluator.findMismatches(terms, candidates, path)
+			for index := range terms {
+				pattern := terms[index].pattern
+				if isMatch := mismatches>>index&1 == 0; isMatch != pattern.matches(path) {
+					t.Fatalf("pattern %q reports %t for path %q in a batch", pattern.expression, isMatch, bgp.AppendASPathText(nil, path))
+				}
+			}
+		}
+	}
+}
+
+// BenchmarkCostliestPolicy reports the time of 256 patterns that no filter excludes.
+func BenchmarkCostliestPolicy(b *testing.B) {
+	terms, candidates, evaluator := make([]term, 256), make([]uint32, 256), new(Evaluator)
+	for index := range terms {
+		terms[index].pattern, candidates[index] = mustCompilePattern(b, "_174_.*"+strconv.Itoa(900_001+index)), uint32(index)
+	}
+	paths := make([][]byte, 1<<14)
+	for index := range paths {
+		paths[index] = buildPath([]uint32{64600, 174, 3356, 1299, 300_000 + uint32(index)}, nil)
+	}
+	b.Run("single", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			for position := range terms {
+				terms[position].pattern.matches(paths[index%len(paths)])
+			}
+		}
+	})
+	b.Run("batch", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			for position := 0; position < len(terms); position += patternBatchSize {
+				evaluator.findMismatches(terms, candidates[position:], paths[index%len(paths)])
+			}
+		}
+	})
+}
