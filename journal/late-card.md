@@ -14,7 +14,8 @@ the card answers, and the card gets no retention message until then, since that 
 The earlier entry rejected the second choice, because the successor would not know which prefixes those are. It does: they differ from the mirror, and the late
 neighbor is the source of the mirrored entry or of the selection. A prefix whose mirrored source has withdrawn it is selected at once.
 
-The answer is checked against the assumptions. If the neighbor was in a table transfer, or the card's FIB is further than that of all others, the connection is closed as before.
+At first the answer was checked against the assumptions, and the connection was closed if the neighbor was in a table transfer or the card's FIB was further than that of all others.
+[A second decision](late-card-watermark.md) removed that check.
 
 **Wrong guess.** The request first had no timeout at all. A simulation that blocks only the relay service then kept a session without input for ever. The request now fails
 after 3 s in which both processes have had CPU time, like the resumption of a relay.
@@ -25,7 +26,5 @@ once more when the card joins. It keeps its source even if a better path arrives
 **Tests.** `record/TestTakeoverWithStarvedCard`, `TestStarvedCardDelaysNoOtherWithdrawal`, `TestSwitchoverBesideStarvedCard`, `TestLateCardWithLaggingStandby` and `rib.TestLateInput*`.
 
 **Found in it** by an independent tester, a model. A card whose link to the successor stalled for 1 to 3 s did not count as late (`router/TestStalledCardLinkInTakeover`),
-and a card that woke in a new epoch could leave service at once. Both are fixed. Two findings from 31 random episodes are open, and have no reliable test:
-
-- A processor that was stopped and continues can send more batches to the late card, which has not fenced it. That card is then further than the others, and its sessions are closed.
-- Once, a card without CPU time for 4.6 s reset both of its connections when it read the new epoch. The cause was not traced.
+and a card that woke in a new epoch could leave service at once. Both are fixed. One finding from 31 random episodes is open, and has no reliable test.
+Once, a card without CPU time for 4.6 s reset both of its connections when it read the new epoch. The cause was not traced.

@@ -56,6 +56,16 @@ That filter exposed a real loss, which the simulator found in about one seed of 
 After a second crash nothing told the successor of the old ones, and the neighbor kept the route for ever. The watermark now names them until the presumption ends (`8eb9b1e`).
 A successor that has never had those rules presumes that they pass everything, which can cause needless withdrawals too.
 
+## Replaced routes and revisions (`81165ea1`, `df3c15ab`)
+
+| Gap | Options | Choice |
+| --- | --- | --- |
+| The changes since a slow reader's watermark | Keep a bit for each neighbor and change. Or keep the replaced routes once for all neighbors, and evaluate them at the promotion. | The routes. The standby evaluates nothing more, and a takeover without a slow reader has next to none. The 20,000 needless withdrawals became 0. |
+| The rules from before a commit | Hashes of partial exports, with the replaced rules that the standby happened to have. Or the config revision, from which any standby can compile the rules. | The revision. It replaced three pieces of state, and covers a standby that started after the commit. |
+
+Both are bounded, by 100 ms of evaluation for each core and by 8 revisions. Beyond that the successor presumes, which costs needless withdrawals and never a dead route.
+The simulator no longer excludes such withdrawals.
+
 ## Memory (`29935f9`)
 
 One prefix with a high ID made a set allocate 128 KiB, and a neighbor has about ten sets. Pages do not help: 1,500 scattered changes touch every page. A set now starts as a sorted list of words.

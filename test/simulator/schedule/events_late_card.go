@@ -6,6 +6,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/test/simulator/model"
 	"nsfr/test/simulator/virtual"
 )
 
@@ -42,10 +43,14 @@ func (s *schedule) crashBesideLateCard() bool {
 	if s.getActive() != active || !s.isNonstop() || slices.ContainsFunc(s.neighbors, lacksInput) {
 		before = status{}
 	}
+	isNear := func(deadline model.Time) bool { return deadline < s.getTime()+cardlink.ContinuationTimeout+3*time.Second }
+	if hasLead && s.isExcluded("expiry-on-late-card") && (s.model.IsRecovering() || slices.ContainsFunc(s.model.ListDeadlines(), isNear)) {
+		before = status{}
+	}
 	s.expectTakeover(before)
 	s.kill(&active.member)
 	s.repairAfter(s.drawRestartDelay(), func() { s.startProcessor(active.slot) })
-	s.runAfter(cardlink.ContinuationTimeout, func() { s.allowLatePaths(c, hasLead) })
+	s.runAfter(cardlink.ContinuationTimeout, func() { s.allowLatePaths(c, hasLead, before) })
 
 	services := []fabric.Service{fabric.ServiceCardControl, fabric.ServiceRelay}
 	services = drawOne(s, services, services, services[:1], services[1:])
@@ -67,10 +72,14 @@ func (s *schedule) crashBesideLateCard() bool {
 // allowLatePaths precedes the promotion. A path that the cards lack may have been withdrawn
 // by the late input, or admitted by the commit. The successor cannot tell, and omits it until the card answers.
 // If the standby lags, its paths may also be older than what the predecessor has selected from.
-func (s *schedule) allowLatePaths(c *cardMember, isStandbyBehind bool) {
+// A neighbor that reconnects may then be sent stale routes that only its own card had replaced.
+func (s *schedule) allowLatePaths(c *cardMember, isStandbyBehind bool, before status) {
 	for _, n := range s.neighbors {
 		if n.getCardSlot() == c.slot && isStandbyBehind {
 			s.model.AllowEarlierPaths(n.index)
+			for prefix := 0; prefix < len(n.routes) && !(before.isValid && before.neighbors[n.index].Protected); prefix++ {
+				n.routes[prefix].cursor = model.Cursor{}
+			}
 		}
 		if n.getCardSlot() == c.slot && s.model.HasUnsettledCommit() {
 			n.allowFlush()
