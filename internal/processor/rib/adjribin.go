@@ -333,11 +333,13 @@ func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passin
 		tieBreak = math.MaxUint32 // The path may eliminate the winner of a tie by its MED.
 	}
 	for position, id := range ids {
-		cell, oldCell, filter := cells[position], previous[position], filters.At(id).Load()
+		cell, oldCell := cells[position], previous[position]
+		if cell == oldCell && cell != 0 { // The withdrawal of an absent path may resolve an entry or leave an unused ID.
+			continue
+		}
 		// The old path counts too: it may have eliminated another by its MED.
-		preference := max(preferences[getClassIndex(cell)], preferences[getClassIndex(oldCell)])
-		// The withdrawal of an absent path may resolve an entry or leave an unused ID.
-		if passesFilter(filter, source, preference) && (cell != oldCell || cell == 0) && !in.table.losesTie(id, filter, preference, tieBreak) {
+		filter, preference := filters.At(id).Load(), max(preferences[getClassIndex(cell)], preferences[getClassIndex(oldCell)])
+		if passesFilter(filter, source, preference) && !in.table.losesTie(id, filter, preference, tieBreak) {
 			passing[count] = id
 			count++
 			if isUrgentChange(filter, oldCell, cell, len(ids)) {

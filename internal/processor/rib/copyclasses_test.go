@@ -76,3 +76,28 @@ func TestCopyDuringPolicyChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestResentPathsKeepTheClassesOfACopyUnlessThePolicyHasChanged(t *testing.T) {
+	for name, importPolicy := range map[string]*testPolicy{"same policy": acceptAll, "new policy": testPolicies[5]} {
+		synctest.Test(t, func(t *testing.T) {
+			configs := makeNeighborConfigs(2)
+			active, standby := newSmallRouter(t), newImportRouter(configs...)
+			defer active.Close()
+			defer standby.Close()
+			var copied bytes.Buffer
+			active.writeCopy(t, &copied, active.neighbors)
+			assertEqual(t, name+": error", standby.readCopy(bufio.NewReader(&copied), standby.streams), nil)
+			configs[0].Import = importPolicy.compiled
+			for _, r := range []*importRouter{active, standby} {
+				r.neighbors[0].MarkStale(route.IPv4)
+				r.neighbors[0].Reconfigure(configs[0])
+				r.importUpdates(t, 0, makePath(0, 2).appendUpdates(nil, true, makePrefixes(0, 2)))
+				r.importUpdates(t, 0, makePath(0, 3).appendUpdates(nil, true, makePrefixes(2, 1)))
+			}
+			if importPolicy == acceptAll {
+				assertEqual(t, "evaluated sets, of which one has changed", standby.countEvaluatedSets(), 1)
+			}
+			assertEqualMaps(t, name, standby.describeRoutes(), active.describeRoutes())
+		})
+	}
+}

@@ -239,11 +239,13 @@ func (b *importBatch) classifyRoutes(in *adjRIBIn, routes *routeBatch) error {
 			const step = 16
 			ids := b.ids[prefetchedCount:min(prefetchedCount+step, len(b.ids))]
 			in.paths.Prefetch(ids, b.scratch)
-			in.table.filters.Prefetch(ids)
+			if in.staleCount == 0 { // An unchanged path needs no filter.
+				in.table.filters.Prefetch(ids)
+			}
 			prefetchedCount += step
 		}
-		if set != nil {
-			setID, ids := b.setIDs[sectionIndex], b.ids[position:end]
+		setID, ids := b.setIDs[sectionIndex], b.ids[position:end]
+		if set != nil && !in.reuseClasses(setID, ids, cells[position:end]) {
 			if err := in.classifyPaths(&b.evaluator, setID, set, ids, listMasks[position:end], cells[position:end]); err != nil {
 				if !b.tolerateError(err) {
 					return err
@@ -260,6 +262,20 @@ func (b *importBatch) classifyRoutes(in *adjRIBIn, routes *routeBatch) error {
 	}
 	in.rejectMartians(b.ids, cells)
 	return nil
+}
+
+// reuseClasses reports whether it has filled cells with those that ids already have for setID. A set of a standby's
+// copy has no cached class, so a restarting neighbor's table would otherwise pass the policy again.
+func (in *adjRIBIn) reuseClasses(setID uint32, ids, cells []uint32) bool {
+	if in.staleCount == 0 || *in.sets.GetAnnotation(setID) != 0 || in.unclassified.Len() > 0 || in.rules.policy.origins != nil {
+		return false
+	}
+	for position, id := range ids {
+		if cells[position] = in.paths.Get(id); getSetID(cells[position]) != setID {
+			return false
+		}
+	}
+	return true
 }
 
 // storeSets fills b.setIDs. A restarting neighbor resends nearly every route as it was, so its sets are first

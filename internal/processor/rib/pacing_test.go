@@ -32,3 +32,23 @@ func TestIntervalsFollowTheBacklog(t *testing.T) {
 	}
 	assertIntervals(middlePublishInterval, minPassInterval)
 }
+
+func TestEachInputPeriodOfABurstHasOnePass(t *testing.T) {
+	const periodCount, cardCount = 100, 8
+	var schedule passSchedule
+	start, passCount := time.Unix(1, 0), 0
+	for period := range time.Duration(periodCount) {
+		for card := range time.Duration(cardCount) {
+			// A pass serves the input that has arrived until its start.
+			if arrival := start.Add(period*minInputDelay + card*gatherTime/cardCount); arrival.After(schedule.lastStart) {
+				schedule.recordPass(arrival.Add(schedule.getDelay(arrival, false)), minPassInterval)
+				passCount++
+			}
+		}
+	}
+	if passCount < periodCount || passCount > periodCount+minBurstPassCount {
+		t.Errorf("%d periods have %d passes, expected one each", periodCount, passCount)
+	}
+	assertEqual(t, "the delay of whole input", schedule.getDelay(schedule.lastStart.Add(minInputDelay), true), 0)
+	assertEqual(t, "the delay after a pause", schedule.getDelay(schedule.lastStart.Add(2*maxBurstGap), false), 0)
+}

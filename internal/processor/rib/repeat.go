@@ -112,11 +112,11 @@ func (x *streamExporter) repeatWithdrawals(out *adjRIBOut) error {
 func (out *adjRIBOut) takeRepeats(size int) []route.Prefix {
 	out.table.export.mutex.Lock()
 	defer out.table.export.mutex.Unlock()
-	end := 0
-	for end < min(size, len(out.repeats)) {
+	end, count := 0, 0
+	for ; end < min(size, len(out.repeats)); count++ {
 		end += bgp.GetPrefixSize(out.repeats[end])
 	}
-	prefixes, err := bgp.DecodePrefixes(nil, out.table.family, out.repeats[:min(end, len(out.repeats))])
+	prefixes, err := bgp.DecodePrefixes(make([]route.Prefix, 0, count), out.table.family, out.repeats[:min(end, len(out.repeats))])
 	if err != nil {
 		out.repeats = nil
 		return nil
@@ -133,8 +133,7 @@ func (out *adjRIBOut) keepPrefixesWithoutRoute(prefixes []route.Prefix) []route.
 		prefixRoute
 		prefix route.Prefix
 	}
-	var candidates []candidate
-	kept := prefixes[:0]
+	candidates, kept := make([]candidate, 0, len(prefixes)), prefixes[:0]
 	for _, prefix := range prefixes {
 		if id, hasID := t.index.Find(prefix); hasID {
 			candidates = append(candidates, candidate{prefixRoute{id: id}, prefix})

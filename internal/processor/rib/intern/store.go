@@ -88,12 +88,14 @@ func (v *View) PrefetchDescriptors(ids []uint32) {
 // PrefetchStrings starts to load both ends of the string of each of ids.
 func (v *View) PrefetchStrings(ids []uint32) {
 	var offsets [64]uint32
-	for window := range slices.Chunk(ids, len(offsets)/2) {
+	for len(ids) > 0 { // slices.Chunk would move the caller's array to the heap.
+		window := ids[:min(len(ids), len(offsets)/2)]
 		for position, id := range window {
 			descriptor := v.descriptors.At(id)
 			offsets[2*position], offsets[2*position+1] = descriptor.offset, descriptor.offset+uint32(descriptor.length)-1
 		}
 		v.data.Prefetch(offsets[:2*len(window)])
+		ids = ids[len(window):]
 	}
 }
 
@@ -186,7 +188,8 @@ func (s *Store) InternAll(values [][]byte, ids []uint32) (err error) {
 	// The lines of a larger window would leave the cache or the TLB before their use.
 	const windowSize = 128
 	var hashes, scratch [windowSize]uint32
-	for window := range slices.Chunk(values, windowSize) {
+	for len(values) > 0 {
+		window := values[:min(len(values), windowSize)]
 		s.reserveBuckets(len(window))
 		for position, value := range window {
 			hashes[position] = getHash(value)
@@ -199,7 +202,7 @@ func (s *Store) InternAll(values [][]byte, ids []uint32) (err error) {
 				err = ErrFull
 			}
 		}
-		ids = ids[len(window):]
+		values, ids = values[len(window):], ids[len(window):]
 	}
 	return err
 }

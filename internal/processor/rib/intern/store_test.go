@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"nsfr/internal/processor/rib/paged"
@@ -67,5 +68,29 @@ func TestLengthLimit(t *testing.T) {
 	}
 	if _, err := internValue(&store, make([]byte, MaxLength+1)); !errors.Is(err, ErrFull) {
 		t.Errorf("InternAll of %d bytes returned %v, expected ErrFull", MaxLength+1, err)
+	}
+}
+
+func TestInternChangedCorrectsEveryGuessWithoutAllocating(t *testing.T) {
+	var pool paged.Pool
+	defer pool.Close()
+	store, values := NewStore(&pool), make([][]byte, 300)
+	for index := range values[1:] {
+		values[index] = fmt.Append(nil, index%200)
+	}
+	expected, ids := make([]uint32, len(values)), make([]uint32, len(values))
+	if err := store.InternChanged(values, expected); err != nil || store.Len() != 200 {
+		t.Fatalf("InternChanged returned %v and stored %d strings, expected 200", err, store.Len())
+	}
+	allocationCount := testing.AllocsPerRun(3, func() {
+		for index := range ids {
+			ids[index] = [...]uint32{expected[index], 0, expected[index/2]}[index%3]
+		}
+		if err := store.InternChanged(values, ids); err != nil || !slices.Equal(ids, expected) {
+			t.Errorf("InternChanged returned %v and the IDs %v, expected %v", err, ids, expected)
+		}
+	})
+	if allocationCount != 0 {
+		t.Errorf("InternChanged made %v allocations, expected 0", allocationCount)
 	}
 }
