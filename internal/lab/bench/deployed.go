@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/lab/deployed"
 	"nsfr/internal/lab/runner"
 	"nsfr/internal/platform/wait"
@@ -39,8 +40,10 @@ type deployedRun struct {
 	*deployed.Network
 	result *Result
 	// faults holds the kind of each fault, and faultTimes the times of those that have happened.
-	faults      []faultKind
-	faultTimes  []time.Time
+	faults     []faultKind
+	faultTimes []time.Time
+	// failedEpoch is that of the last fault.
+	failedEpoch fabric.Epoch
 	isDisturbed bool
 	random      *rand.Rand
 	markers     markerSet
@@ -192,11 +195,14 @@ func (d *deployedRun) injectFaults(ctx context.Context) (counts deployed.Disturb
 // checkStandbyLoaded fails until the standby has the tables of the sessions that no disturbance ends.
 // Without disturbances the router must be ready.
 func (d *deployedRun) checkStandbyLoaded(ctx context.Context) error {
-	if !d.isDisturbed {
-		_, err := d.GetEdge().GetReadyStatus(ctx)
-		return err
+	getStatus := d.GetEdge().GetReadyStatus
+	if d.isDisturbed {
+		getStatus = d.GetEdge().Client.GetRedundancy
 	}
-	status, err := d.GetEdge().Client.GetRedundancy(ctx)
+	status, err := getStatus(ctx)
+	if err == nil && status.Epoch.Compare(d.failedEpoch) <= 0 {
+		return fmt.Errorf("the processor of epoch %s does not know yet that it was replaced", status.Epoch)
+	}
 	for _, session := range status.UnprotectedSessions {
 		if status.NonstopRouting && !d.IsUnstable(session.Neighbor) {
 			return fmt.Errorf("neighbor %s: %s", session.Neighbor, session.Reason)
@@ -225,7 +231,7 @@ func (d *deployedRun) injectFault(ctx context.Context, kind faultKind) error {
 	d.markers.toggleInFlightMarkers()
 	d.markers.toggle(beforeSignal)
 	faultAt := time.Now()
-	d.faultTimes = append(d.faultTimes, faultAt)
+	d.faultTimes, d.failedEpoch = append(d.faultTimes, faultAt), status.Epoch
 	if err := syscall.Kill(pid, map[faultKind]syscall.Signal{killFault: syscall.SIGKILL, stopFault: syscall.SIGSTOP}[kind]); err != nil {
 		return fmt.Errorf("signal process %d: %w", pid, err)
 	}
