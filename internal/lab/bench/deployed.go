@@ -33,6 +33,7 @@ type faultKind string
 const (
 	killFault faultKind = "kill"
 	stopFault faultKind = "stop"
+	cutFault  faultKind = "cut"
 )
 
 // deployedRun is one benchmark of the deployed router.
@@ -59,7 +60,7 @@ func RunDeployed(ctx context.Context, options Options, failures SwitchoverOption
 	}
 	d := &deployedRun{result: result, isDisturbed: randomFaultCount > 0, random: rand.New(rand.NewPCG(options.Workload.Seed, 1<<32))}
 	for range cmp.Or(randomFaultCount, failures.KillCount) {
-		kinds := []faultKind{killFault, stopFault}
+		kinds := []faultKind{killFault, stopFault, cutFault}
 		switch {
 		case !d.isDisturbed && failures.Pause:
 			kinds = kinds[1:2]
@@ -69,6 +70,7 @@ func RunDeployed(ctx context.Context, options Options, failures SwitchoverOption
 		d.faults = append(d.faults, kinds[d.random.IntN(len(kinds))])
 	}
 	settings := deployed.Options{Binary: options.Binary, RouterCPUs: result.CPUs.Router, OtherCPUs: result.CPUs.Emulators}
+	settings.HasMachines = d.isDisturbed
 	if settings.Topology, err = options.buildTopology(); err != nil {
 		return nil, err
 	}
@@ -222,7 +224,7 @@ func (d *deployedRun) injectFault(ctx context.Context, kind faultKind) error {
 	if err != nil {
 		return err
 	}
-	pid, err := d.GetEdge().FindProcessor(status.Slot)
+	pid, err := d.FindProcessor(status.Slot)
 	if err != nil {
 		return err
 	}
@@ -232,8 +234,9 @@ func (d *deployedRun) injectFault(ctx context.Context, kind faultKind) error {
 	d.markers.toggle(beforeSignal)
 	faultAt := time.Now()
 	d.faultTimes, d.failedEpoch = append(d.faultTimes, faultAt), status.Epoch
-	if err := syscall.Kill(pid, map[faultKind]syscall.Signal{killFault: syscall.SIGKILL, stopFault: syscall.SIGSTOP}[kind]); err != nil {
-		return fmt.Errorf("signal process %d: %w", pid, err)
+	repair, err := d.failProcessor(kind, status.Slot, pid)
+	if err != nil {
+		return err
 	}
 	d.markers.toggle(afterSignal)
 	recoveredAt := faultAt
@@ -244,10 +247,21 @@ func (d *deployedRun) injectFault(ctx context.Context, kind faultKind) error {
 		}
 		recoveredAt = getLatest(recoveredAt, reachedAt)
 	}
-	if kind == stopFault {
-		_ = syscall.Kill(pid, syscall.SIGCONT) // The supervisor may have replaced the process.
-	}
 	seconds := recoveredAt.Sub(faultAt).Seconds()
 	d.result.addRun(Figures{{"recovery_seconds", seconds}, {string(kind) + "_recovery_seconds", seconds}})
-	return nil
+	return repair()
+}
+
+// failProcessor returns the function that ends the fault.
+func (d *deployedRun) failProcessor(kind faultKind, slot, pid int) (repair func() error, err error) {
+	if kind == cutFault {
+		return func() error { return d.SetMachineCutOff(slot, false) }, d.SetMachineCutOff(slot, true)
+	}
+	if kind == killFault {
+		return func() error { return nil }, os.NewSyscallError("kill", syscall.Kill(pid, syscall.SIGKILL))
+	}
+	return func() error {
+		_ = syscall.Kill(pid, syscall.SIGCONT) // The supervisor may have replaced the process.
+		return nil
+	}, os.NewSyscallError("kill", syscall.Kill(pid, syscall.SIGSTOP))
 }

@@ -49,6 +49,8 @@ type Options struct {
 	Directory, Binary string
 	// The edge router runs on RouterCPUs, and everything else on OtherCPUs.
 	RouterCPUs, OtherCPUs []int
+	// HasMachines gives each processor of the edge router a namespace and a supervisor of its own.
+	HasMachines bool
 }
 
 // Network is the routers and their neighbors.
@@ -243,11 +245,13 @@ func (n *Network) startRouters() error {
 		if started == n.getEdge() {
 			cpus = n.options.RouterCPUs
 		}
-		if slices.Equal(cpus, n.options.OtherCPUs) {
-			started.Environment = []string{scheduling.KeepPriorityVariable + "=1"}
-		}
-		if err := startOnCPUs(cpus, func() error { return started.Start(n.options.Binary, string(text), n.onExit) }); err != nil {
-			return err
+		for _, machine := range started.listMachines() {
+			if slices.Equal(cpus, n.options.OtherCPUs) {
+				machine.Environment = []string{scheduling.KeepPriorityVariable + "=1"}
+			}
+			if err := startOnCPUs(cpus, func() error { return machine.Start(n.options.Binary, string(text), n.onExit) }); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

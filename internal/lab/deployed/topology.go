@@ -38,6 +38,8 @@ const (
 type router struct {
 	*netns.Router
 	settings config.Router
+	// processorMachines is empty unless Router has only the cards.
+	processorMachines []*netns.Router
 }
 
 // link is a backbone link. Its second end is a reflector.
@@ -90,7 +92,7 @@ func (n *Network) plan() error {
 		if err != nil {
 			return err
 		}
-		n.routers = append(n.routers, &router{node, n.newSettings(node, index+1)})
+		n.routers = append(n.routers, &router{Router: node, settings: n.newSettings(node, index+1)})
 	}
 	edge, core1, core2, remote := n.routers[0], n.routers[1], n.routers[2], n.routers[3]
 	edge.settings.Chassis.CardCount, edge.settings.BGP.NonstopRouting = edgeCardCount, n.options.Topology.NonstopRouting
@@ -118,6 +120,9 @@ func (n *Network) plan() error {
 		added.Name, added.Import, added.Export = fmt.Sprint("remote", number), "from-preferred", "to-neighbor"
 		added.Feed = topology.Feed{Fraction: remoteFeedFraction, Preference: remotePreference}
 		n.addNeighbor(added)
+	}
+	if n.options.HasMachines {
+		return n.addProcessorMachines()
 	}
 	return nil
 }
