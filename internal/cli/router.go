@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -65,6 +66,9 @@ func runRouter(ctx context.Context, configPath string, options supervisor.Option
 	if err := scheduling.RaiseRouterPriority(); err != nil {
 		options.Logger.Info("other processes on the router's CPUs can delay routing", "reason", err)
 	}
+	// The concurrent starts of the processes leave a thread each, and a fleet is bounded by kernel.pid_max.
+	const startDuration, idleThreadCount = 2 * time.Second, 16
+	time.AfterFunc(startDuration, func() { scheduling.EndIdleThreads(idleThreadCount) })
 	return supervisor.Run(ctx, options)
 }
 
