@@ -56,10 +56,15 @@ type gateway struct {
 	problem string
 }
 
-// Run serves the router of client until ctx ends. options.StateDirectory is that of the router.
-func Run(ctx context.Context, options api.ServerOptions, client *api.Client) {
+func newGateway(ctx context.Context, options api.ServerOptions, client *api.Client) *gateway {
 	g := &gateway{ctx: ctx, options: options, client: client, handler: newHandler(client, options.Logger), needsSave: wait.NewSignal()}
 	g.settings.Store(g.loadSettings())
+	return g
+}
+
+// Run serves the router of client until ctx ends. options.StateDirectory is that of the router.
+func Run(ctx context.Context, options api.ServerOptions, client *api.Client) {
+	g := newGateway(ctx, options, client)
 	for slot := range fabric.ProcessorCount {
 		go g.followProcessor(slot)
 	}
