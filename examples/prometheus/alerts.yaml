@@ -8,7 +8,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No process of {{ $labels.router }} answers"
+          summary: "{{ $labels.router }} does not answer, or its supervisor is dead"
 
       - alert: NoActiveProcessor
         expr: max by (router) (nsfr_card_processor_live) == 0
@@ -18,17 +18,17 @@ groups:
           summary: "{{ $labels.router }} has no active processor and stops forwarding when the grace period ends"
 
       - alert: ProcessDown
-        expr: up{job="nsfr"} == 0 and on (router) max by (router) (up{job="nsfr"}) == 1
+        expr: nsfr_process_up == 0 or (up{job="nsfr"} == 0 and on (router) max by (router) (up{job="nsfr"}) == 1)
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The process at {{ $labels.instance }} of {{ $labels.router }} does not answer"
+          summary: "{{ or $labels.process $labels.instance }} of {{ $labels.router }} does not answer"
 
       - alert: ProcessCrashLoop
         expr: changes(process_start_time_seconds{job="nsfr"}[10m]) > 3
         labels: {severity: critical}
         annotations:
-          summary: "The process at {{ $labels.instance }} of {{ $labels.router }} restarted {{ $value }} times in 10 minutes"
+          summary: "{{ or $labels.process $labels.instance }} of {{ $labels.router }} restarted {{ $value }} times in 10 minutes"
 
       - alert: SupervisorDown
         expr: max by (router) (nsfr_supervisor_lost) == 1
@@ -109,6 +109,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.peer }} is at {{ $value | humanizePercentage }} of its attribute limit on {{ $labels.router }}"
+
+      - alert: BMPStationDown
+        expr: nsfr_bmp_station_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.router }} has no connection to {{ $labels.station }}; `nsfr show bmp` gives the reason"
 
       - alert: BFDFlapping
         expr: increase(nsfr_bfd_peer_failures_total[10m]) > 2

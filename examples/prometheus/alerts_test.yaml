@@ -22,6 +22,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="ProcessDown", severity="warning"}', value: 1}
 
+  - name: one dead process behind the management endpoint
+    interval: 1m
+    input_series:
+      - {series: 'up{job="nsfr", router="a"}', values: 1x12}
+      - {series: 'nsfr_process_up{router="a", process="card-0"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="ProcessDown", severity="warning"}', value: 1}
+
   - name: a standby that keeps crashing
     interval: 1m
     input_series:

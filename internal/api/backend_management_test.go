@@ -2,11 +2,14 @@ package api
 
 import (
 	"context"
+	"net/netip"
 
 	"nsfr/internal/config"
 )
 
-func (*memoryBackend) ListBMPStations(context.Context) ([]BMPStation, error) { return nil, nil }
+func (*memoryBackend) ListBMPStations(context.Context) ([]BMPStation, error) {
+	return []BMPStation{{Address: netip.MustParseAddrPort("192.0.2.7:1790"), State: StationUp}}, nil
+}
 
 func (b *memoryBackend) GetManagement() (settings ManagementSettings, changed <-chan struct{}) {
 	if committed, err := b.GetConfig(context.Background(), 0); err == nil {

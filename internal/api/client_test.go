@@ -214,6 +214,7 @@ func TestMetricsMatchTheManualAndTheAlertRules(t *testing.T) {
 			t.Errorf("the metrics lack %s", sample)
 		}
 	}
+	exported += "# TYPE nsfr_process_up gauge\n" // Package gateway adds and tests it.
 	manual, manualError := os.ReadFile("../../docs/api.md")
 	rules, rulesError := os.ReadFile("../../examples/prometheus/alerts.yaml")
 	if err := errors.Join(manualError, rulesError); err != nil {
