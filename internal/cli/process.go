@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -56,6 +58,12 @@ type processSettings struct {
 	supervisorLink *supervisor.Link
 }
 
+func (s processSettings) startExitNotifier() {
+	if err := exitnotify.Start(); err != nil {
+		s.logger.Warn("a crash of this process will be noticed only after its memory and its sockets are freed", "error", err)
+	}
+}
+
 const linecardCommandName = "linecard"
 
 func newLinecardCommand() *cobra.Command {
@@ -73,6 +81,7 @@ func newLinecardCommand() *cobra.Command {
 			Chassis:        settings.Chassis,
 			Credentials:    settings.Credentials,
 			Logger:         settings.logger,
+			OnEthernet:     sync.OnceFunc(settings.startExitNotifier),
 		})
 	})
 }
@@ -102,8 +111,8 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 		var finishLogging func(error)
 		settings.logger, finishLogging = startLogging(supervisor.NewLogWriter(settings.stateDirectory, os.Stderr), member.String(), *level)
 		defer func() { finishLogging(err) }()
-		if err := exitnotify.Start(); err != nil {
-			settings.logger.Warn("a crash of this process will be noticed only after its memory is freed", "error", err)
+		if member.IsProcessor() {
+			settings.startExitNotifier()
 		}
 		unlock, err := supervisor.LockDirectory(settings.stateDirectory)
 		if err != nil {
@@ -129,7 +138,7 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 
 // notifyTermination returns a context that ends on SIGINT or SIGTERM. arguments are those of the program.
 func notifyTermination(arguments []string) (context.Context, context.CancelFunc) {
-	if len(arguments) > 1 && (arguments[1] == "processor" || arguments[1] == "linecard") {
+	if len(arguments) > 1 && slices.Contains([]string{"router", "processor", linecardCommandName}, arguments[1]) {
 		return signals.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	}
 	return signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)

@@ -41,6 +41,9 @@ func (c *card) applyAttachedHosts(settings *cardlink.Settings) {
 			own[index].NextHops = append(own[index].NextHops, host.Address)
 		}
 	}
+	if len(own) > 0 && c.onEthernet != nil {
+		c.onEthernet()
+	}
 	c.interfaces.SetInterfaces(own, others)
 	c.plane.SetAttachedHosts(hosts)
 }

@@ -52,6 +52,9 @@ type Options struct {
 	Logger         *slog.Logger
 	// Shutdown is closed, before the context of Run ends, if the whole router stops. It may be nil.
 	Shutdown <-chan struct{}
+	// OnEthernet is called whenever the card applies settings that give it an Ethernet interface. It may be nil.
+	// The kernel takes tens of milliseconds to release each packet socket of a process that has exited.
+	OnEthernet func()
 }
 
 // card joins the components of a line card, except for its redundancy.Node.
@@ -64,6 +67,7 @@ type card struct {
 	server     *cardlink.Server
 	relay      *relay.Relay
 	interfaces *kernelnet.Manager
+	onEthernet func()
 	circuits   circuits
 	// kernelRoutesDue wakes maintainKernelRoutes.
 	kernelRoutesDue wait.Signal
@@ -148,7 +152,7 @@ func openCard(options Options) (*card, error) {
 	if err != nil {
 		return nil, errors.Join(err, endpoint.Close())
 	}
-	c.interfaces = c.newInterfaceManager(options.StateDirectory)
+	c.interfaces, c.onEthernet = c.newInterfaceManager(options.StateDirectory), options.OnEthernet
 	c.server = cardlink.NewServer(cardlink.ServerOptions{
 		Replica: c.replica, Logger: options.Logger, Configure: c.setSettings, SetSynchronized: c.setSynchronized,
 		Relay: c.relay, Endpoint: endpoint, SendPDU: c.sendPDU, SetAnchors: c.setAnchors,

@@ -27,7 +27,7 @@ const (
 	// A processor has threadsPerProcessor beside its GOMAXPROCS. The lab's own processes have threadsPerLab and threadsPerLabCPU.
 	threadsPerSupervisor = 14
 	threadsPerProcessor  = 12
-	threadsPerCard       = 10
+	threadsPerCard       = 8
 	threadsPerLab        = 64
 	threadsPerLabCPU     = 3
 	// idleCoresPerProcess is mostly heartbeats, and idleCoresPerNeighbor is BFD at both ends.

@@ -18,7 +18,9 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,13 +37,13 @@ type ID uint64
 
 // The notifier of this process. Only Start changes it.
 var (
-	ownID     ID
+	ownID     atomic.Uint64
 	threadIDs []int
 )
 
 // Start starts the notifier of this process, which lasts until the process exits.
-// Call it once, before any use of this package. The descriptors that are open at
-// that time stay open until the exit, even if they are closed.
+// Call it once, and before GetThreadIDs. The descriptors that are open at that
+// time, except sockets, stay open until the exit, even if they are closed.
 func Start() error {
 	// The runtime may use its poller on any thread, so the copies of the table must
 	// have the poller's descriptors. The first timer creates them.
@@ -54,7 +56,7 @@ func Start() error {
 			return fmt.Errorf("start the exit notifier: %w", err)
 		}
 	}
-	ownID = id
+	ownID.Store(uint64(id))
 	return nil
 }
 
@@ -77,7 +79,7 @@ func runThread(address string, result chan<- error) {
 }
 
 // GetID returns the notifier of this process, or 0 if it has not been started.
-func GetID() ID { return ownID }
+func GetID() ID { return ID(ownID.Load()) }
 
 // GetThreadIDs returns the threads of the notifier. They need a CPU only at the
 // exit, but then before any other thread.
@@ -93,6 +95,9 @@ func listenPrivately(address string) (listener int, err error) {
 	if err := unix.CloseRange(math.MaxInt32, math.MaxInt32, unix.CLOSE_RANGE_UNSHARE); err != nil {
 		return 0, os.NewSyscallError("close_range", err)
 	}
+	if err := closeCopiedSockets(); err != nil {
+		return 0, err
+	}
 	if listener, err = unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0); err != nil {
 		return 0, os.NewSyscallError("socket", err)
 	}
@@ -100,6 +105,20 @@ func listenPrivately(address string) (listener int, err error) {
 		return 0, os.NewSyscallError("bind", err)
 	}
 	return listener, os.NewSyscallError("listen", unix.Listen(listener, unix.SOMAXCONN))
+}
+
+// closeCopiedSockets closes the sockets in the private table of the calling thread, so that the process can still close them.
+func closeCopiedSockets() error {
+	entries, err := os.ReadDir("/proc/thread-self/fd")
+	for _, entry := range entries {
+		var status unix.Stat_t
+		descriptor, err := strconv.Atoi(entry.Name())
+		// The standard error may be the socket of a journal.
+		if err == nil && descriptor > unix.Stderr && unix.Fstat(descriptor, &status) == nil && status.Mode&unix.S_IFMT == unix.S_IFSOCK {
+			_ = unix.Close(descriptor) // The descriptor is released after an error too.
+		}
+	}
+	return err
 }
 
 // holdConnections keeps the connection of each watcher open until the watcher closes it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -25,8 +26,14 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	memory, err := unix.Mmap(-1, 0, childMemorySize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	if err = errors.Join(err, Start()); err != nil {
+	address := fmt.Sprintf("@exitnotify-test/%d", os.Getpid())
+	listener, listenErr := net.Listen("unix", address)
+	if err = errors.Join(err, listenErr, Start()); err != nil {
 		panic(err)
+	}
+	listener.Close()
+	if _, err := net.Listen("unix", address); err != nil {
+		panic(fmt.Errorf("the notifier holds a socket that was open at Start: %w", err))
 	}
 	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // It fails only without huge pages.
 	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
