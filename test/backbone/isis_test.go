@@ -380,12 +380,7 @@ func TestFRRInTheAreaNoticesNoTakeover(t *testing.T) {
 	a.startFRR(2, map[int]int{1: 1, 2: 0}, 1, 3)
 	a.start(1, 3)
 	waitForBFD := func() {
-		testbed.WaitForResult(a.routers[1], "BFD with FRR's link-local address is Up", func(sessions []api.BFDSession) bool {
-			isUp := func(session api.BFDSession) bool {
-				return session.Peer.IsLinkLocalUnicast() && session.State == api.BFDStateUp
-			}
-			return slices.ContainsFunc(sessions, isUp)
-		}, "show", "bfd")
+		testbed.WaitForResult(a.routers[1], "BFD with FRR's link-local address is Up", isLinkLocalBFDUp, "show", "bfd")
 	}
 	waitForBFD()
 	flows := a.startFlows()
@@ -396,15 +391,7 @@ func TestFRRInTheAreaNoticesNoTakeover(t *testing.T) {
 	requireNoLoss(flows)
 	requireEqual(t, before, observeFRR())
 
-	// Hellos still pass, and FRR runs BFD only while it has the adjacency.
-	frr.Run("nft", "add table inet cut; add chain inet cut out { type filter hook output priority 0; }")
-	frr.Run("nft", "add rule inet cut out udp dport 3784 drop")
-	testbed.WaitForResult(a.routers[1], "the adjacency awaits BFD", func(adjacencies []api.ISISAdjacency) bool {
-		return adjacencies[0].AwaitsBFD
-	}, "show", "isis", "neighbors")
-	testbed.WaitForResult(a.routers[1], "no route is left", func(routes []api.ISISRoute) bool {
-		return len(routes) == 0
-	}, "show", "isis", "routes")
+	dropBFD(frr, a.routers[1]) // FRR runs BFD only while it has the adjacency.
 	frr.Run("nft", "delete table inet cut")
 	waitForBFD()
 	a.hosts[1].WaitForPing(getHostAddresses(3)...)
