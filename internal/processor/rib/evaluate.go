@@ -280,12 +280,17 @@ func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathCl
 		class, e.rejection = pathClass{}, ReasonMartian
 	}
 	if class.preference != 0 {
-		e.policy.EditCommunities(&e.attributes)
-		if view.rules.isDrained {
-			e.communities = addGracefulShutdown(e.communities, &e.attributes)
-		}
+		e.editCommunities(view.rules)
 	}
 	return class
+}
+
+// editCommunities completes the attributes of the path that evaluate has accepted.
+func (e *pathEvaluator) editCommunities(rules *importRules) {
+	e.policy.EditCommunities(&e.attributes)
+	if rules.isDrained {
+		e.communities = addGracefulShutdown(e.communities, &e.attributes)
+	}
 }
 
 // getExactClass returns the class of a stored path, also if that overflowed the class table.

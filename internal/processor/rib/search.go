@@ -5,11 +5,13 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/prefixtree"
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/paged"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -26,8 +28,12 @@ type Search struct {
 	BestOnly bool
 }
 
-// searchBatchSize is the number of paths that a search reads under one lock.
-const searchBatchSize = 512
+const (
+	// searchBatchSize is the number of paths that a search reads under one lock.
+	searchBatchSize = 512
+	// searchBatchesPerYield take under a millisecond, after which routing gets the core.
+	searchBatchesPerYield = 8
+)
 
 // WalkMatches is like Walk, but omits the paths that search does not select. It first finds
 // their prefixes on all cores, and tests each attribute set once.
@@ -112,18 +118,20 @@ type pathMatcher struct {
 	importer   pathEvaluator
 	results    []setResult
 	generation uint16
-	listMasks  [searchBatchSize]uint64
+	// excludedSets has the sets that match with no prefix. It is small enough for the CPU's cache.
+	excludedSets []bool
+	// canCreateMatch is set if import can make a set match that does not as received.
+	canCreateMatch bool
 
-	ids, setIDs, unknownSetIDs, scratch [searchBatchSize]uint32
+	ids, setIDs, unknownSetIDs [searchBatchSize]uint32
 }
 
-// setResult tells whether a path with one attribute set matches if it has listMask and state.
+// setResult tells whether a path with one attribute set matches if it has listMask and a searched RPKI state.
 type setResult struct {
 	listMask uint64
-	// originAS is 0 until it is needed.
-	originAS         uint32
-	state            config.OriginState
-	isKnown, isMatch bool
+	originAS uint32
+	// isLoaded applies to originAS, and isKnown to listMask and isMatch.
+	isLoaded, isKnown, isMatch bool
 }
 
 func newPathMatcher(t *table, match *policy.Policy) *pathMatcher {
@@ -177,7 +185,7 @@ func (m *pathMatcher) searchSelectedPaths(ids []uint32, includesBest bool) {
 	}
 }
 
-// searchReceivedPaths takes the prefixes to search as a list and as a set. Routing gets the core after each batch.
+// searchReceivedPaths takes the prefixes to search as a list and as a set.
 func (m *pathMatcher) searchReceivedPaths(in *adjRIBIn, ids []uint32, searched *bitset.Set) {
 	readTable := func(read func()) {
 		m.table.rib.runShared(func() {
@@ -196,8 +204,10 @@ func (m *pathMatcher) searchReceivedPaths(in *adjRIBIn, ids []uint32, searched *
 			}
 		}
 	})
-	for batch := range slices.Chunk(ids, searchBatchSize) {
-		readTable(func() { m.searchBatch(in, batch) })
+	for batches := range slices.Chunk(ids, searchBatchesPerYield*searchBatchSize) {
+		for batch := range slices.Chunk(batches, searchBatchSize) {
+			readTable(func() { m.searchBatch(in, batch) })
+		}
 		runtime.Gosched()
 	}
 }
@@ -205,33 +215,37 @@ func (m *pathMatcher) searchReceivedPaths(in *adjRIBIn, ids []uint32, searched *
 // searchBatch needs in.mutex.
 func (m *pathMatcher) searchBatch(in *adjRIBIn, batch []uint32) {
 	view, origins := &in.view, &m.table.memberships.origins
-	if view.generation != m.generation {
-		m.results, m.generation = nil, view.generation
+	if view.generation != m.generation || m.results == nil {
+		m.results, m.excludedSets, m.generation = nil, nil, view.generation
+		m.canCreateMatch = view.rules.isDrained || view.rules.policy.CanCreateMatch(m.match)
 	}
-	m.results = append(m.results, make([]setResult, max(view.sets.GetIDCapacity()-len(m.results), 0))...)
+	addedCount := max(view.sets.GetIDCapacity()-len(m.results), 0)
+	m.results, m.excludedSets = append(m.results, make([]setResult, addedCount)...), append(m.excludedSets, make([]bool, addedCount)...)
 	ids, setIDs := m.loadBatch(in, batch)
-	view.rules.policy.getListMasks(ids, m.listMasks[:], m.scratch[:])
-	needsState := m.match.UsesRPKI() || view.rules.policy.origins != nil
+	searchesState := m.match.UsesRPKI()
+	var summaries []atomic.Uint64
+	if searchesState || view.rules.policy.origins != nil {
+		summaries = origins.getSummaries()
+		paged.PrefetchSlice(summaries, ids)
+	}
 	for position, id := range ids {
-		result, listMask, state := &m.results[setIDs[position]], m.listMasks[position], config.OriginNotFound
-		var set []byte
-		if needsState {
-			summary := origins.getSummary(origins.getSummaries(), id)
-			if result.originAS == 0 && summary.NeedsOrigin() {
-				set = m.importer.expandSet(view.rules, view.sets.Get(setIDs[position]))
-				result.originAS = view.rules.getOriginAS(set)
-			}
-			state = origins.getState(id, summary, result.originAS)
-			listMask |= view.rules.policy.GetStateMask(state)
+		setID := setIDs[position]
+		if m.excludedSets[setID] {
+			continue
 		}
-		if !result.isKnown || result.listMask != listMask || m.match.GetStateMask(result.state) != m.match.GetStateMask(state) {
-			if set == nil {
-				set = m.importer.expandSet(view.rules, view.sets.Get(setIDs[position]))
+		result, state := &m.results[setID], config.OriginNotFound
+		if !result.isLoaded && !m.loadSet(view, setID) {
+			continue
+		}
+		if summaries != nil {
+			state = origins.getState(id, origins.getSummary(summaries, id), result.originAS)
+			if searchesState && m.match.GetStateMask(state) == 0 {
+				continue
 			}
-			if class, _ := m.importer.evaluate(view.rules, set, listMask); class.preference != 0 {
-				m.importer.policy.EditCommunities(&m.importer.attributes)
-			}
-			result.listMask, result.state, result.isKnown, result.isMatch = listMask, state, true, m.matches(&m.importer.attributes, state)
+		}
+		listMask := view.rules.policy.getListMask(id) | view.rules.policy.GetStateMask(state)
+		if !result.isKnown || result.listMask != listMask {
+			result.listMask, result.isKnown, result.isMatch = listMask, true, m.matchesImported(view, setID, listMask, state)
 		}
 		if result.isMatch {
 			m.matchedIDs = append(m.matchedIDs, id)
@@ -239,16 +253,36 @@ func (m *pathMatcher) searchBatch(in *adjRIBIn, batch []uint32) {
 	}
 }
 
+// loadSet reports false for a set that it excludes, which spares most sets the import policy.
+func (m *pathMatcher) loadSet(view *adjRIBInView, setID uint32) bool {
+	set := m.importer.expandSet(view.rules, view.sets.Get(setID))
+	if !m.canCreateMatch && !m.match.UsesRPKI() {
+		m.excludedSets[setID] = m.importer.parse(view.rules, set) == nil && !m.matches(&m.importer.attributes, config.OriginNotFound)
+	}
+	if !m.excludedSets[setID] {
+		m.results[setID] = setResult{isLoaded: true, originAS: view.rules.getOriginAS(set)}
+	}
+	return !m.excludedSets[setID]
+}
+
+func (m *pathMatcher) matchesImported(view *adjRIBInView, setID uint32, listMask uint64, state config.OriginState) bool {
+	importer := &m.importer
+	if class, _ := importer.evaluate(view.rules, importer.expandSet(view.rules, view.sets.Get(setID)), listMask); class.preference != 0 {
+		importer.editCommunities(view.rules)
+	}
+	return m.matches(&importer.attributes, state)
+}
+
 // loadBatch returns those of batch that have a path, with their sets. It starts to load the sets that have no result.
 func (m *pathMatcher) loadBatch(in *adjRIBIn, batch []uint32) (ids, setIDs []uint32) {
 	ids, setIDs, unknownSetIDs := m.ids[:0], m.setIDs[:0], m.unknownSetIDs[:0]
 	for _, id := range batch {
-		if cell := in.paths.Get(id); cell != 0 {
+		if cell := in.paths.Get(id); cell != 0 && !m.excludedSets[getSetID(cell)] {
 			ids, setIDs = append(ids, id), append(setIDs, getSetID(cell))
 		}
 	}
 	for position, setID := range setIDs {
-		if (position == 0 || setID != setIDs[position-1]) && !m.results[setID].isKnown {
+		if (position == 0 || setID != setIDs[position-1]) && !m.results[setID].isLoaded {
 			unknownSetIDs = append(unknownSetIDs, setID)
 		}
 	}
