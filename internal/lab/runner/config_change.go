@@ -77,7 +77,7 @@ func (c ConfigChange) apply(router *topology.Router, current *config.Router) (*c
 			return nil, err
 		}
 	}
-	return &edited, nil
+	return &edited, topology.CheckModeled(&edited)
 }
 
 func (c SessionChange) validate(port Port) error {

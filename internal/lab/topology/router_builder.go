@@ -190,8 +190,10 @@ func (b *routerBuilder) completeConfig() (err error) {
 	if b.router.ConfigText, err = config.Marshal(&b.config); err != nil {
 		return err
 	}
-	b.router.Config, err = config.Parse("generated config of router "+b.spec.Name, b.router.ConfigText)
-	return err
+	if b.router.Config, err = config.Parse("generated config of router "+b.spec.Name, b.router.ConfigText); err != nil {
+		return err
+	}
+	return CheckModeled(b.router.Config)
 }
 
 // Resolve converts the spec to a route of router, with the peer address of Port as its next hop.
