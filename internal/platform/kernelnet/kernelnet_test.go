@@ -100,11 +100,14 @@ func TestStaticNeighborEntryIsKept(t *testing.T) {
 		if mac := (*m.neighbors.Load())[Host{10, nextHop}].MAC; mac != (packetsocket.MAC{2, 0, 0, 0, 0, 2}) {
 			t.Errorf("the next hop has the MAC address %s", mac)
 		}
+		if entries := runIP(t, "neighbor"); !strings.Contains(entries, "extern_learn") {
+			t.Errorf("the next hop counts toward the kernel's limit: %s", entries)
+		}
 		configured.NextHops = nil
 		m.SetInterfaces([]Interface{configured}, nil)
 		testutil.WaitUntil(t, "no entry is managed", func() bool { return !strings.Contains(runIP(t, "neighbor"), "managed") })
-		if entries := runIP(t, "neighbor"); !strings.Contains(entries, "PERMANENT") {
-			t.Errorf("the static entry is gone: %s", entries)
+		if entries := runIP(t, "neighbor"); !strings.Contains(entries, "PERMANENT") || strings.Contains(entries, "extern_learn") {
+			t.Errorf("the static entry is gone, or the other can never be freed: %s", entries)
 		}
 	})
 }

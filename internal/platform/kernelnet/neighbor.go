@@ -133,7 +133,8 @@ func (m *Manager) applyNeighborEvent(event *neighborEvent) (isDue bool) {
 func probeHost(host Host, isNextHop bool) error {
 	entry := netlink.Neigh{LinkIndex: host.DeviceIndex, IP: host.Address.AsSlice(), Flags: netlink.NTF_USE}
 	if isNextHop {
-		entry.Flags, entry.FlagsExt = 0, netlink.NTF_EXT_MANAGED
+		// NTF_EXT_LEARNED exempts it from gc_thresh3, whose default is less than the members of a large exchange.
+		entry.Flags, entry.FlagsExt = netlink.NTF_EXT_LEARNED, netlink.NTF_EXT_MANAGED
 	}
 	if err := netlink.NeighSet(&entry); err != nil {
 		return fmt.Errorf("resolve %s: %w", host.Address, err)
