@@ -54,3 +54,6 @@ The set includes the best path's port, so a change of the best path among the me
 
 External paths have an exact tie-break, by which the filters drop a third equal path. With multipath, only the neighbors that may share
 their AS with another lose that bound, so feeds of distinct ASes keep it.
+
+At first, an entry that lost its source during a recovery moved to one awaited member and dropped the set. The flows of the other members then moved
+until those had resent the prefix. One of ten loaded runs of the test with parallel links showed it. The set now keeps every member that is awaited.

@@ -72,8 +72,13 @@ func TestDisabledNeighborGetsTheShutdownMessage(t *testing.T) {
 	}
 	requirePing(e.client, "Net Unreachable", families[0].server)
 	requirePing(e.client, answered, families[1].server)
-	e.router.Commit(edgeConfig)
+	runCLI(e.router, "config commit --confirmed 10m "+e.router.WriteFile("candidate.yaml", edgeConfig), "Committed")
 	e.waitForServer()
+	for command, expected := range map[string]string{"drain router": "is unconfirmed", "undrain card x": "not a number"} {
+		if _, err := e.router.RunCLI(strings.Fields(command)...); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("nsfr %s gives %v, expected %q", command, err, expected)
+		}
+	}
 }
 
 func TestDrainedLinkAndRouterCanBeStoppedWithoutLoss(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 const churnPrefixCount = 500
 
-// getChurnNextHop gives each round and route server other clients. They are few, since all namespaces share the kernel's neighbor limit.
+// getChurnNextHop gives each round and route server other clients.
 func getChurnNextHop(round, server, prefix int) string {
 	return fmt.Sprint("198.51.100.", 100+round%3*6+(server-2)*3+(prefix*server/7+round)%3)
 }

@@ -286,6 +286,7 @@ func TestSuccessorWithOtherLocalIDsChangesNoEntry(t *testing.T) {
 			active := newExchange(t, fib, 4, Options{})
 			active.announceTable([]int{0, 1, 2})
 			active.assertEntry("before the takeover", makePrefix(route.IPv4, 0), "20 {20 3 30}")
+			time.Sleep(3 * collectionInterval) // Selection may have needed other sets in between.
 			successor := newExchange(t, fib, 4, Options{Standby: isStandby, Recovering: !isStandby})
 			successor.announce(1, 99, []uint32{7}, makePrefix(route.IPv4, 2))
 			sequence, batches := active.CopyInstalled()
@@ -347,7 +348,9 @@ func TestRecoveryKeepsTheMembersThatMayStillBeResent(t *testing.T) {
 		e.sessions[3].withdraw(t, prefixes[1:]...)
 		e.assertEntry("whose source is awaited", prefixes[0], "3 {3 4 5}")
 		e.assertEntry("whose source has withdrawn it", prefixes[1], "4 {4 5}")
-		e.assertEntry("that has only awaited members", prefixes[2], "4 -")
+		e.assertEntry("that has only awaited members", prefixes[2], "4 {4 5}")
+		e.announce(5, 5, []uint32{7}, prefixes[2])
+		e.assertEntry("whose guessed source is still awaited", prefixes[2], "5 {4 5}")
 		e.sessions[5].withdraw(t, prefixes[0])
 		e.RemoveWithdrawnBackups(route.IPv4)
 		e.assertEntry("after a member's withdrawal", prefixes[0], "3 {3 4}")

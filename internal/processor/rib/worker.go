@@ -321,7 +321,10 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		// Whether that path was stale is unknown, so any expiry of its neighbor removes it.
 		// The entry is not pinned, so the first path of any neighbor replaces it.
 		state.flags &= configuredFlags
-		state.setUnresolved(route.Entry{Source: awaitedBackup.source, Port: w.awaitedBackups[0], Stale: true, Flags: guessedEntryFlags})
+		state.setUnresolved(route.Entry{
+			Source: awaitedBackup.source, Port: w.awaitedBackups[0], Backup: w.topology.internMembers(w.awaitedBackups),
+			Stale: true, Flags: guessedEntryFlags,
+		})
 		item.isDisplaced = true
 		return
 	case state.flags.has(flagNeedsRecord):
@@ -337,10 +340,18 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		result.excludedPort = state.entry.Port
 		result.backup = result.selectBest()
 	}
+	// The members that may still be resent keep their flows.
+	var awaitedPorts []route.PortID
+	if awaitedBackup != nil {
+		awaitedPorts = w.awaitedBackups
+	}
+	if wasAwaitedBackup && installed.Backup.IsDynamic() {
+		awaitedPorts = append(awaitedPorts, installed.Port)
+	}
 	switch hasBGPPath := state.entry.Source != route.LocalSource; {
 	case state.entry.Source == route.NoSource || state.entry.Port == route.DiscardPort:
-	case awaitedBackup != nil && hasBGPPath && slices.Contains(w.topology.getMembers(installed.Backup), state.entry.Port):
-		state.entry.Backup = w.multipath.extendSet(w.topology, result.multipath, state.entry.Port, w.awaitedBackups)
+	case len(awaitedPorts) > 0 && hasBGPPath && slices.Contains(w.topology.getMembers(installed.Backup), state.entry.Port):
+		state.entry.Backup = w.multipath.extendSet(w.topology, result.multipath, state.entry.Port, awaitedPorts)
 	case result.multipath != route.NoPort && hasBGPPath:
 		state.entry.Backup = result.multipath
 	case awaitedBackup != nil && w.awaitedBackups[0] != state.entry.Port:
