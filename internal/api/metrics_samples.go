@@ -89,6 +89,9 @@ func addBGPMetrics(sink metricSink, summary *BGPSummary) {
 		sink.addGauge("rib_prefixes", "Prefixes in the RIB.", float64(table.PrefixCount))
 		sink.addGauge("rib_paths", "Paths in the RIB.", float64(table.PathCount))
 	}
+	for _, target := range summary.Drains {
+		sink.withLabel("target", target.Name).addFlag("drained", "Whether the neighbor, port, card or router is drained.", true)
+	}
 	for _, neighbor := range summary.Neighbors {
 		addNeighborMetrics(sink.withLabel("peer", neighbor.Address.String()).withLabel("peer_as", strconv.FormatUint(uint64(neighbor.AS), 10)), &neighbor)
 	}

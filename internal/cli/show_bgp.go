@@ -25,6 +25,9 @@ func printBGPSummary(output *textOutput, summary api.BGPSummary) {
 	for _, table := range summary.Tables {
 		output.printLine("%s unicast: %d prefixes, %d paths", table.Family, table.PrefixCount, table.PathCount)
 	}
+	for _, target := range summary.Drains {
+		output.printLine("Drained: %s", target.Name)
+	}
 	output.printLine("")
 	output.printRow("Neighbor", "AS", "State", "Up/Down", "Flaps", "Received", "Accepted", "Advertised", "Stale", "Description")
 	upCount := 0
