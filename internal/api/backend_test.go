@@ -83,7 +83,8 @@ func (b *memoryBackend) ListISISRoutes(context.Context) ([]ISISRoute, error) { r
 
 func (b *memoryBackend) GetBGPSummary(context.Context) (BGPSummary, error) {
 	families := []NeighborFamily{{Family: route.IPv4, StaleCount: 7, StaleDeadline: time.Now().Add(time.Hour)}}
-	return BGPSummary{AS: 64500, Tables: []Table{{}}, Neighbors: []Neighbor{{Address: testNeighbor, AS: 64501, State: StateRestarting, Families: families}}}, nil
+	neighbors := []Neighbor{{Address: testNeighbor, AS: 64501, State: StateRestarting, Families: families}}
+	return BGPSummary{AS: 64500, Tables: []Table{{}}, Neighbors: neighbors, Drains: []DrainedTarget{{Name: "router"}}}, nil
 }
 
 func (b *memoryBackend) LookupRoute(_ context.Context, prefix netip.Prefix) (Route, error) {
