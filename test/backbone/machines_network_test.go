@@ -124,7 +124,8 @@ func (m *machine) waitForExit() {
 			_, hasProcess := supervisor.FindProcess(m.GetProcessDirectory(member))
 			isRunning = isRunning || hasProcess
 		}
-		return !isRunning
+		// A dying process can release its pid file before its sockets.
+		return !isRunning && m.Run("ss", "--no-header", "--listening", "--tcp", "--udp", "--unix") == ""
 	})
 }
 
