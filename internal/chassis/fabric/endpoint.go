@@ -96,9 +96,9 @@ func (e *Endpoint) enableTLS(credentials Credentials) error {
 		if err != nil {
 			return nil, err
 		}
-		return tls.Client(&keepaliveFilter{Conn: socket}, clientConfig), nil // The hello starts the handshake.
+		return encryptedConn{tls.Client(&keepaliveFilter{Conn: socket}, clientConfig)}, nil // The hello starts the handshake.
 	}
-	e.listener = tls.NewListener(keepaliveListener{e.listener}, serverConfig)
+	e.listener = encryptedListener{e.listener, serverConfig}
 	return nil
 }
 

@@ -84,7 +84,7 @@ func TestTLSTrustsOnlyTheRoutersCertificate(t *testing.T) {
 	chassis, credentials := newChassis(), newCredentials(t)
 	dialer := listenWithTLS(t, chassis, 0, credentials)
 	listenWithTLS(t, chassis, 1, credentials)
-	expectConnection[*tls.Conn](t, dialer, 1)
+	expectConnection[encryptedConn](t, dialer, 1)
 
 	foreign := newCredentials(t)
 	foreign.Token = credentials.Token

@@ -1,7 +1,6 @@
 package fabric
 
 import (
-	"crypto/tls"
 	"encoding/binary"
 	"net"
 )
@@ -16,7 +15,7 @@ const recordHeaderSize = 5
 // HandleKeepalives makes each Read of connection call onKeepalive after it has
 // received a KeepaliveByte. No Read may be running. Without TLS it does nothing.
 func HandleKeepalives(connection net.Conn, onKeepalive func()) {
-	if encrypted, isEncrypted := connection.(*tls.Conn); isEncrypted {
+	if encrypted, isEncrypted := connection.(encryptedConn); isEncrypted {
 		encrypted.NetConn().(*keepaliveFilter).onKeepalive = onKeepalive
 	}
 }
@@ -69,14 +68,4 @@ func (f *keepaliveFilter) removeKeepalives(data []byte) (size int) {
 		size, position = size+keptSize, position+keptSize
 	}
 	return size
-}
-
-type keepaliveListener struct{ net.Listener }
-
-func (l keepaliveListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &keepaliveFilter{Conn: socket}, nil
 }
