@@ -93,8 +93,8 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err == nil {
 		err = config.CheckCommit(before, after)
 	}
-	if err == nil && request.RollbackTo == 0 && !before.Chassis.HasMachines() { // Otherwise the gateway runs on another machine.
-		err = checkListen(before.Management.Listen, after.Management.Listen)
+	if err == nil && request.RollbackTo == 0 {
+		err = h.checkListen(ctx, listenChange{before.Management.Listen, after.Management.Listen})
 	}
 	if err != nil {
 		return commitPlan{}, convertError(err, ErrInvalid)

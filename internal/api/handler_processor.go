@@ -19,6 +19,7 @@ type processorHandler struct {
 	parseMutex  sync.Mutex
 	commitMutex sync.Mutex
 	gateway     gatewayState
+	options     ServerOptions
 }
 
 // NewProcessorHandler returns the endpoints of a route processor.

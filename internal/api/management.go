@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -20,6 +19,7 @@ import (
 // open to each processor, which also says which revision it has applied.
 const (
 	managementWatchPath = internalPath + "management"
+	listenCheckPath     = internalPath + "listen-check"
 	// managementWatchTimeout ends an idle request before the client's responseTimeout does.
 	managementWatchTimeout = 45 * time.Second
 	// gatewayTimeout bounds how long a commit waits for the gateway, which may not run.
@@ -92,6 +92,7 @@ func (g *gatewayState) waitForRevision(ctx context.Context, revision uint64) (pr
 }
 
 func (h *processorHandler) addManagementRoutes(s *server) {
+	h.options = s.options
 	s.listTokens = func() []config.Token {
 		settings, _ := h.backend.GetManagement()
 		return settings.Tokens
@@ -103,7 +104,7 @@ func (h *processorHandler) addManagementRoutes(s *server) {
 			return ManagementStatus{}, ErrNotActive
 		}
 		settings, _ := h.backend.GetManagement()
-		status := ManagementStatus{Listen: settings.Listen, Fingerprint: s.fingerprint}
+		status := ManagementStatus{Listen: settings.Listen, Fingerprint: GetFingerprint(s.options.Credentials.CertificatePEM)}
 		if settings.Listen.IsValid() {
 			status.Problem = h.gateway.waitForRevision(request.Context(), settings.Revision)
 		}
@@ -146,18 +147,43 @@ func (c *Client) GetManagement(ctx context.Context) (ManagementStatus, error) {
 	return decodeResponse[ManagementStatus](c.sendToActive(ctx, "/v1/management", nil))
 }
 
-// checkListen returns an error if the gateway could not move from the endpoint before to after.
-func checkListen(before, after netip.AddrPort) error {
-	if before == after || !after.IsValid() {
+// listenChange is a move of the gateway's endpoint.
+type listenChange struct {
+	Before netip.AddrPort `json:"before"`
+	After  netip.AddrPort `json:"after"`
+}
+
+// checkListen returns an error if the gateway could not make change. If that runs on another machine, a card there tries it.
+func (h *processorHandler) checkListen(ctx context.Context, change listenChange) error {
+	if change.Before == change.After || !change.After.IsValid() {
 		return nil
+	} else if !h.options.Chassis.HasMachines() {
+		return change.check()
 	}
+	client, err := NewClient(h.options.Chassis, h.options.Credentials)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	client.SetReadTimeout(gatewayTimeout)
+	for slot := range client.CardCount() {
+		_, err = decodeResponse[struct{}](client.send(ctx, fabric.CardMember(slot), listenCheckPath, change))
+		if err == nil || errors.Is(err, ErrInvalid) {
+			return err
+		}
+	}
+	return Errorf(ErrRefused, "management.listen cannot be checked: %v", err)
+}
+
+func (c listenChange) check() error {
+	before, after := c.Before, c.After
 	trial := after
 	if before.Port() == after.Port() && (before.Addr().IsUnspecified() || after.Addr().IsUnspecified()) {
 		trial = netip.AddrPortFrom(after.Addr(), 0) // The gateway itself has the port.
 	}
 	listener, err := net.Listen("tcp", trial.String())
 	if failure, ok := errors.AsType[*net.OpError](err); ok {
-		return fmt.Errorf("management.listen: the router cannot listen on %s: %w", after, failure.Err)
+		return Errorf(ErrInvalid, "management.listen: the router cannot listen on %s: %v", after, failure.Err)
 	} else if err != nil {
 		return err
 	}

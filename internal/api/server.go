@@ -115,25 +115,25 @@ type connectionKey struct{}
 type server struct {
 	mux *http.ServeMux
 	// token is the router's own, and listTokens returns the named ones.
-	token       []byte
-	listTokens  func() []config.Token
-	fingerprint string
-	logger      *slog.Logger
-	releases    release.Store
-	dumpSlots   *semaphore.Weighted
-	bodyMemory  *semaphore.Weighted
+	token      []byte
+	listTokens func() []config.Token
+	options    ServerOptions
+	logger     *slog.Logger
+	releases   release.Store
+	dumpSlots  *semaphore.Weighted
+	bodyMemory *semaphore.Weighted
 }
 
 func newServer(options ServerOptions, handler Handler) *server {
 	s := &server{
-		mux:         http.NewServeMux(),
-		token:       []byte(options.Credentials.Token),
-		listTokens:  func() []config.Token { return nil },
-		fingerprint: GetFingerprint(options.Credentials.CertificatePEM),
-		logger:      options.Logger,
-		releases:    newReleaseStore(options),
-		dumpSlots:   semaphore.NewWeighted(maximumDumpCount),
-		bodyMemory:  semaphore.NewWeighted(bodyMemoryLimit),
+		mux:        http.NewServeMux(),
+		token:      []byte(options.Credentials.Token),
+		listTokens: func() []config.Token { return nil },
+		options:    options,
+		logger:     options.Logger,
+		releases:   newReleaseStore(options),
+		dumpSlots:  semaphore.NewWeighted(maximumDumpCount),
+		bodyMemory: semaphore.NewWeighted(bodyMemoryLimit),
 	}
 	process := Process{Name: options.Member.String(), PID: os.Getpid(), Version: buildinfo.GetVersion(), StartedAt: time.Now()}
 	handleQuery(s, "GET /v1/process", func(*http.Request) (Process, error) {
@@ -150,6 +150,9 @@ func newServer(options ServerOptions, handler Handler) *server {
 	})
 	s.addDiagnosticRoutes(options)
 	s.addExecutableRoutes()
+	handleCommand(s, "POST "+listenCheckPath, func(_ *http.Request, change listenChange) (struct{}, error) {
+		return struct{}{}, change.check()
+	})
 	handler.addRoutes(s)
 	return s
 }

@@ -125,3 +125,38 @@ func TestMonitorPassesItsBarrierDuringEndlessChanges(t *testing.T) {
 		assertEqual(t, "route count", len(reader.getRoutes()), prefixCount)
 	})
 }
+
+// BenchmarkMonitor times the first transfer of four full feeds, in the turns of a BMP station.
+func BenchmarkMonitor(b *testing.B) {
+	load := benchmarkLoad{spec: fullTableSpec, partialFeedCount: 56, isNonstop: true}
+	load.generate(b)
+	active, neighbors := load.recoverTable(b, discardFIB{}, nil)
+	defer active.Close()
+	for name, isPostPolicy := range map[string]bool{"pre-policy": false, "post-policy": true} {
+		b.Run(name, func(b *testing.B) {
+			var buffers MonitorBuffers
+			var updates []byte
+			var routeCount, size int
+			for b.Loop() {
+				var monitors []*Monitor
+				for _, n := range neighbors {
+					monitors = append(monitors, n.NewMonitor(route.IPv4, isPostPolicy))
+					routeCount += n.GetCounters().Families[route.IPv4].Received
+				}
+				for len(monitors) > 0 {
+					monitors = slices.DeleteFunc(monitors, func(m *Monitor) bool {
+						var progress MonitorProgress
+						updates, progress = m.AppendUpdates(updates[:0], &buffers)
+						size += len(updates)
+						if progress.PendingCount == 0 {
+							m.Close()
+						}
+						return progress.PendingCount == 0
+					})
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(routeCount), "ns/route")
+			b.ReportMetric(float64(size)/float64(routeCount), "bytes/route")
+		})
+	}
+}
