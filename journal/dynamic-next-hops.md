@@ -41,6 +41,11 @@ We expected to need a retention time, so that the standby never reads an ID that
 that names it, so any later table of definitions reads each prefix's latest entry correctly. The 30 s between two collections serve only packets in
 transit and slow cards. Local IDs are collected too. Otherwise a neighbor that reconnects with other addresses could use up all of them.
 
+The first test with changing next hops passed even without the standby's frame. A successor programs whatever differs from its mirror, so the final
+FIB was right. The test now also requires that a takeover after such a change rewrites no entry, and fails without the frame.
+
+With 3,000 next hops and 100,000 prefixes from BIRD, all were resolved 1 s after the router's start, and takeovers lost no ping (one run).
+
 The dynamic IDs took the upper half of the 16 bits, so IS-IS now routes 31,744 prefixes instead of 64,512.
 
 ## Choosing a member

@@ -20,7 +20,7 @@ const churnPrefixCount = 500
 
 // getChurnNextHop gives each round and route server other clients.
 func getChurnNextHop(round, server, prefix int) string {
-	return fmt.Sprint("198.51.100.", 100+round%3*6+(server-2)*3+(prefix*server/7+round)%3)
+	return fmt.Sprint("198.51.100.", 100+round*6+(server-2)*3+(prefix*server/7+round)%3)
 }
 
 func getChurnPrefix(index int) string { return fmt.Sprintf("10.%d.%d.0/24", 100+index/256, index%256) }
@@ -77,27 +77,31 @@ func TestTakeoversWhileRouteServersChangeTheirNextHops(t *testing.T) {
 	}
 	router := testbed.StartRouter(n, config+"bgp: {maximum_paths: 2}\n")
 	waitForChurnRound(router, 0)
-	for round := 1; round <= 6; round++ {
-		if round == 5 {
+	announceRound := func(round, server int) {
+		servers[server].WriteFile("bird.conf", getChurnConfig(round, server))
+		_, err := servers[server].RunBIRDCommand("configure")
+		testbed.RequireNoError(t, err)
+	}
+	for takeover := 1; takeover <= 4; takeover++ {
+		if takeover == 4 {
 			router.Commit(config + "bgp: {maximum_paths: 2, nonstop_routing: false}\n")
 		}
-		epoch := router.WaitUntilReady().Epoch
-		for _, server := range []int{2 + round%2, 3 - round%2} {
-			servers[server].WriteFile("bird.conf", getChurnConfig(round, server))
-			_, err := servers[server].RunBIRDCommand("configure")
-			testbed.RequireNoError(t, err)
-			if server == 3 {
-				killProcessors(router, epoch, round%3 == 0)
-			}
-		}
+		round, epoch := 2*takeover-1, router.WaitUntilReady().Epoch
+		announceRound(round, 2)
+		killProcessors(router, epoch, takeover == 3)
+		announceRound(round, 3)
 		router.WaitForTakeover(epoch)
 		waitForChurnRound(router, round)
-		// A takeover in a quiet network now changes no entry.
+
+		// The new standby learns these next hops after its copy, and its takeover changes no entry.
 		router.WaitUntilReady()
+		announceRound(round+1, 3)
+		announceRound(round+1, 2)
+		waitForChurnRound(router, round+1)
 		changeCount := countFIBChanges(router)
 		router.WaitForTakeover(router.SignalActive(syscall.SIGKILL))
 		if count := countFIBChanges(router); count != changeCount {
-			t.Fatalf("the takeover after round %d has changed %d FIB entries", round, count-changeCount)
+			t.Fatalf("the takeover after round %d has changed %d FIB entries", round+1, count-changeCount)
 		}
 	}
 }
