@@ -96,14 +96,17 @@ func (a *active) prepareContinuations(current *layout, inherited inheritance) {
 
 // isRestartRunning reports whether a continued neighbor may still resend stale routes. state is from the cards' directory.
 func isRestartRunning(continued *replication.Continued, family route.Family, state fib.NeighborFamily) bool {
-	return !continued.Input.EndOfRIB[family] && time.Now().Before(state.StaleDeadline.Time)
+	return !continued.Input.EndOfRIB[family] && time.Now().Before(state.GetNextDeadline())
 }
 
 // continueRestart keeps the deadline in previous, from the cards' directory, for a continued neighbor that is resending its table.
+// If an earlier takeover has made the paths stale, its recovery deadline becomes that of a restart of the neighbor.
 func (n *neighbor) continueRestart(family route.Family, previous fib.NeighborFamily) {
-	if isRestartRunning(n.continued, family, previous) || n.routes.GetCounters().Families[family].Stale > 0 {
-		state := &n.replicated.Families[family]
-		state.StaleDeadline, state.HasStaleMarks = previous.StaleDeadline, previous.HasStaleMarks
-		n.adopted.StaleDeadlines[family], n.adoptedAllStale[family] = previous.StaleDeadline.Time, true
+	hasStalePaths := n.routes.GetCounters().Families[family].Stale > 0
+	if !hasStalePaths && (previous.StaleDeadline.IsZero() || !isRestartRunning(n.continued, family, previous)) {
+		return
 	}
+	state := &n.replicated.Families[family]
+	state.StaleDeadline.Time, state.HasStaleMarks = previous.GetNextDeadline(), previous.HasStaleMarks
+	n.adopted.StaleDeadlines[family], n.adoptedAllStale[family] = state.StaleDeadline.Time, true
 }

@@ -7,7 +7,8 @@ import (
 
 const (
 	// After a takeover every neighbor resends its table, and a standby that followed that would slow the recovery. So the
-	// copy of an awaited neighbor waits until no read of bulkInputSize bytes has been in import for transferPause.
+	// copy of an awaited neighbor waits until no read of bulkInputSize bytes has been in import for transferPause,
+	// unless it would protect the connection.
 	// So does, for up to maxRetryDelay, the copy of a transfer that the standby has failed to follow.
 	bulkInputSize = 16 << 10
 	transferPause = 500 * time.Millisecond
@@ -68,7 +69,7 @@ func (l *Log) start(state logState) {
 func (l *Log) isCopyDue() bool {
 	hasBulkInput := l.isImportingBulk || time.Since(l.lastBulkTime) < transferPause
 	wouldOverflow := l.dropReason != "" && l.head.Input.EndOfRIB != l.head.Negotiated.Families && time.Since(l.retryTime) < maxRetryDelay
-	awaitsTransfer := l.head.IsEstablished && hasBulkInput && (l.routeState == RoutesAdopted || wouldOverflow)
+	awaitsTransfer := l.head.IsEstablished && hasBulkInput && (l.routeState == RoutesAdopted && !l.mayContinue() || wouldOverflow)
 	return l.canStart() && !awaitsTransfer && l.installedCount == l.head.RecordCount && !time.Now().Before(l.retryTime) &&
 		!slices.Contains(l.sender.flushed, l.head.Log)
 }

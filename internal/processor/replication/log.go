@@ -18,8 +18,9 @@ const (
 	// RoutesIncomplete means that a takeover awaits paths that the RIB lacks, so a copy is worthless.
 	RoutesIncomplete RouteState = iota
 	// RoutesAdopted means that the RIB has every path, but a takeover awaits the neighbor's End-of-RIB.
+	// From here on a successor can continue its connection.
 	RoutesAdopted
-	// RoutesRecovered means that no takeover awaits the neighbor. Only then can a successor continue its connection.
+	// RoutesRecovered means that no takeover awaits the neighbor.
 	RoutesRecovered
 )
 

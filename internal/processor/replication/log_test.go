@@ -396,6 +396,8 @@ func TestCopyWaitsOnlyForHiddenPathsAndForATransferAfterATakeover(t *testing.T) 
 		check("during an ordinary transfer", 1)
 		a.log.SetRouteState(RoutesAdopted)
 		time.Sleep(2 * transferPause)
+		check("if a copy would protect the connection", 1)
+		a.log.sender.isNonstop = false
 		check("while a resent table waits for its import", 0)
 		a.receive(bgp.AppendKeepalive(nil))
 		time.Sleep(transferPause)

@@ -158,7 +158,7 @@ func (s *Sender) explainMirror(cards []cardlink.CardState) string {
 
 func (l *Log) explainCopy() string {
 	switch {
-	case l.routeState == RoutesIncomplete, l.routeState == RoutesAdopted && (l.sender.isNonstop || l.state == stateAbsent):
+	case l.routeState == RoutesIncomplete, l.routeState == RoutesAdopted && l.state == stateAbsent:
 		return "its graceful restart after a takeover has not finished"
 	case l.isFollowed():
 		return ""
@@ -168,7 +168,7 @@ func (l *Log) explainCopy() string {
 }
 
 func (l *Log) mayContinue() bool {
-	return l.sender.isNonstop && l.routeState == RoutesRecovered
+	return l.sender.isNonstop && l.routeState != RoutesIncomplete
 }
 
 // explainRetention applies to a log whose connection is established.
