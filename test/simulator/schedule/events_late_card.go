@@ -43,7 +43,8 @@ func (s *schedule) crashBesideLateCard() bool {
 	if s.getActive() != active || !s.isNonstop() || slices.ContainsFunc(s.neighbors, lacksInput) {
 		before = status{}
 	}
-	isNear := func(deadline model.Time) bool { return deadline < s.getTime()+cardlink.ContinuationTimeout+3*time.Second }
+	latestAnswerTime := s.getTime() + cardlink.ContinuationTimeout + 3*time.Second
+	isNear := func(deadline model.Time) bool { return deadline < latestAnswerTime }
 	if hasLead && s.isExcluded("expiry-on-late-card") && (s.model.IsRecovering() || slices.ContainsFunc(s.model.ListDeadlines(), isNear)) {
 		before = status{}
 	}
@@ -77,7 +78,8 @@ func (s *schedule) allowLatePaths(c *cardMember, isStandbyBehind bool, before st
 	for _, n := range s.neighbors {
 		if n.getCardSlot() == c.slot && isStandbyBehind {
 			s.model.AllowEarlierPaths(n.index)
-			for prefix := 0; prefix < len(n.routes) && !(before.isValid && before.neighbors[n.index].Protected); prefix++ {
+			isProtected := before.isValid && before.neighbors[n.index].Protected
+			for prefix := 0; prefix < len(n.routes) && !isProtected; prefix++ {
 				n.routes[prefix].cursor = model.Cursor{}
 			}
 		}
