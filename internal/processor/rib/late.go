@@ -28,10 +28,10 @@ func (n *Neighbor) NewLateInput() *LateInput {
 
 // isSuperseded reports whether the connection has ended, and a later one has announced or withdrawn the prefix id.
 func (l *LateInput) isSuperseded(family route.Family, id uint32) bool {
-	in := l.neighbor.received[family]
+	in, out := l.neighbor.received[family], l.neighbor.sent[family].Load()
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
-	return l.stream.isClosed() && in.refreshed.Has(id)
+	return out != nil && out.stream != l.stream && in.refreshed.Has(id)
 }
 
 // Finish follows the import of the input. The selection is asynchronous.
