@@ -13,6 +13,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -76,6 +77,9 @@ func (f *feed) run(ctx context.Context, received request) error {
 	go f.readAcknowledgements(ctx)
 	f.retain() // The journal must not be trimmed past the mirror.
 	started.TableBytes = f.rib.GetTableBytes()
+	for _, family := range route.Families {
+		started.PrefixCounts[family] = f.rib.GetCounters(family).Prefixes
+	}
 	if err := cmp.Or(f.extendDeadline(), fabric.WriteJSONFrame(f.writer, frameStart, started), f.writer.Flush()); err != nil {
 		return err
 	}

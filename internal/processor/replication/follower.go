@@ -16,6 +16,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
@@ -42,8 +43,8 @@ type follower struct {
 	reader     *bufio.Reader
 	// routes holds the consecutive FIB batches that await applyRoutes.
 	routes []cardlink.RouteBatch
-	// replicaWriter builds the first copy of the FIB while the paths are copied.
-	replicaWriter replicaWriter
+	// These queues give the first copy of the FIB, and the batches behind it, to the replica and to the RIB while the paths are copied.
+	replicaQueue, mirrorQueue taskQueue
 	// loader is nil between two rounds.
 	loader *rib.CopyLoader
 
@@ -75,8 +76,7 @@ func (f *follower) resumeLogs(ctx context.Context, started start) {
 }
 
 func (f *follower) run(ctx context.Context) (err error) {
-	f.replicaWriter.replica = f.Mirror.Replica
-	defer func() { err = errors.Join(err, f.waitForReplica()) }()
+	defer func() { err = errors.Join(err, f.waitForFIB()) }()
 	f.standby.OnCopy.report(true)
 	defer f.standby.OnCopy.report(false)
 	defer f.closeLoader()
@@ -96,6 +96,8 @@ func (f *follower) run(ctx context.Context) (err error) {
 		}
 		var answer acknowledgement
 		switch frameType {
+		case frameInstalled:
+			err = f.applyInstalled(payload)
 		case frameRoundStart:
 			f.standby.OnCopy.report(true)
 			f.closeLoader()
@@ -111,7 +113,7 @@ func (f *follower) run(ctx context.Context) (err error) {
 			}
 		}
 		if err == nil && (frameType == frameRoundEnd || frameType == frameBatchEnd && !isFirstBatch && f.loader == nil) {
-			err = f.waitForReplica()
+			err = f.waitForFIB()
 		}
 		if err == nil && (frameType == frameRoundEnd || frameType == frameBatchEnd && isFirstBatch) {
 			// A takeover is quick only once the selection has caught up.
@@ -128,9 +130,26 @@ func (f *follower) run(ctx context.Context) (err error) {
 	}
 }
 
+// applyInstalled takes a part of the first copy of the FIB. The state is not usable before the batch that follows it.
+func (f *follower) applyInstalled(payload []byte) error {
+	batch, err := cardlink.ParseRouteBatch(payload)
+	if err != nil {
+		return err
+	}
+	f.replicaQueue.add(func() error { return applyToReplica(f.Mirror.Replica, batch) })
+	f.mirrorQueue.add(func() error { return f.mirrorBatches([]cardlink.RouteBatch{batch}) })
+	return nil
+}
+
 func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, payload []byte) error {
 	if frameType != frameRoutes {
 		if err := f.applyRoutes(); err != nil {
+			return err
+		}
+	}
+	// These frames change what the earlier routes mean to the mirror, or read it.
+	if frameType == frameLayout || frameType == framePorts || frameType == frameNextHops || frameType == frameOwed {
+		if err := f.mirrorQueue.wait(); err != nil {
 			return err
 		}
 	}
@@ -154,7 +173,7 @@ func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, p
 			return fmt.Errorf("decode next hops: %w", err)
 		}
 		table.SetInstalledNextHops(hops)
-	case frameInstalled, frameRoutes:
+	case frameRoutes:
 		batch, err := cardlink.ParseRouteBatch(payload)
 		f.routes = append(f.routes, batch)
 		return err
@@ -184,19 +203,33 @@ func (f *follower) applyRoutes() error {
 	batches := f.routes
 	f.routes = nil
 	for _, batch := range batches {
+		apply := func() error { return applyToReplica(f.Mirror.Replica, batch) }
 		if len(batch) >= parallelInputSize {
-			f.replicaWriter.applyInBackground(batch)
-		} else if err := f.replicaWriter.apply(batch); err != nil {
+			f.replicaQueue.add(apply)
+		} else if err := f.replicaQueue.run(apply); err != nil {
 			return err
 		}
 		f.Mirror.Position.Sequence = max(f.Mirror.Position.Sequence, batch.GetSequence())
 	}
-	return f.mirrorBatches(batches)
+	if len(batches) == 0 {
+		return nil
+	}
+	return f.mirrorQueue.run(func() error { return f.mirrorBatches(batches) })
 }
 
-// waitForReplica makes the state unusable if the replica differs from the cards' FIB.
-func (f *follower) waitForReplica() error {
-	err := f.replicaWriter.wait()
+func applyToReplica(replica *fib.Replica, batch cardlink.RouteBatch) error {
+	if err := batch.ApplyTo(replica); err != nil || batch.GetSequence() == 0 {
+		return err
+	}
+	if digest := replica.GetStatus().Digest; digest != batch.GetDigest() {
+		return fmt.Errorf("the FIB has digest %x after batch %d, expected %x", digest, batch.GetSequence(), batch.GetDigest())
+	}
+	return nil
+}
+
+// waitForFIB makes the state unusable if the replica or the mirror differs from the cards' FIB.
+func (f *follower) waitForFIB() error {
+	err := errors.Join(f.mirrorQueue.wait(), f.replicaQueue.wait())
 	f.isUsable = f.isUsable && err == nil
 	return err
 }

@@ -93,7 +93,8 @@ type request struct {
 
 type start struct {
 	// TableBytes is the memory of the active processor's tables.
-	TableBytes int
+	TableBytes   int
+	PrefixCounts [route.FamilyCount]int
 	// KeepsTables is set if the standby's tables stay. It then deletes the paths of all but Logs.
 	KeepsTables bool
 	Logs        []LogID

@@ -167,6 +167,9 @@ func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStar
 		s.Discard()
 		s.state = newState(s.NewTables())
 		s.state.Tables.GetRIB().Prefault(started.TableBytes)
+		for _, family := range route.Families {
+			s.state.Tables.GetRIB().ReservePrefixes(family, started.PrefixCounts[family])
+		}
 	}
 	s.state.Mirror.Position.Epoch = epoch
 	stream := follower{standby: s, State: s.state, epoch: epoch, connection: connection, reader: bufio.NewReaderSize(connection, streamBufferSize)}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -29,6 +31,11 @@ func (r *RIB) Prefault(byteCount int) {
 		threads.Wait()
 		r.releaseSparePages()
 	})
+}
+
+// ReservePrefixes sizes the index of family for prefixCount prefixes, which spares a copy the rehashing.
+func (r *RIB) ReservePrefixes(family route.Family, prefixCount int) {
+	r.runShared(func() { r.tables[family].index.Reserve(prefixCount) })
 }
 
 func (r *RIB) prefaultPages(byteCount int) {
