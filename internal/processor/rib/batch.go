@@ -22,6 +22,8 @@ type exportBatch struct {
 	// these names when the routes were read. inherited is nil if it is empty.
 	expired   bitset.Sparse
 	inherited *bitset.Set
+	// getInheritedMessages returns the indexes of the encoded messages that have a prefix of inherited, unless that is nil.
+	getInheritedMessages func() *bitset.Set
 	// holdsWithdrawals is set if HoldWithdrawals was in effect at that time, and
 	// holdRequestCount is withdrawalHold.requestCount.
 	holdsWithdrawals bool
@@ -184,7 +186,19 @@ func (t *table) readBatch(encoder *encoder) {
 			batch.inherited.UseArray()
 		}
 		batch.inherited.AddSparse(&inherited)
+		batch.getInheritedMessages = sync.OnceValue(batch.findInheritedMessages)
 	}
+}
+
+func (b *exportBatch) findInheritedMessages() *bitset.Set {
+	indexes := new(bitset.Set)
+	indexes.UseArray()
+	for index := 1; index < len(b.messages); index++ {
+		if slices.ContainsFunc(b.getMessageIDs(index), b.inherited.Has) {
+			indexes.Add(uint32(index))
+		}
+	}
+	return indexes
 }
 
 // startBatch returns a batch of the ascending prefixes ids that has yet to be encoded. It needs exportTable.mutex.

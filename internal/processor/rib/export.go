@@ -3,7 +3,6 @@ package rib
 import (
 	"context"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -273,6 +272,8 @@ type omissions struct {
 	// superseded holds those that a newer batch has sent, and inherited those that
 	// the previous processor has sent.
 	superseded, inherited *bitset.Set
+	// inheritedMessages holds the indexes of the messages that have a prefix of inherited.
+	inheritedMessages *bitset.Set
 }
 
 func (o omissions) isSuperseded(id uint32) bool { return o.superseded != nil && o.superseded.Has(id) }
@@ -285,7 +286,7 @@ func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
 	batch, omitted := task.batch, out.prepareChunk(task)
 	isWhole := func(index int) bool {
 		return !out.isWithheld(&batch.messages[index]) && (omitted.superseded == nil || !out.supersededMessages.Has(uint32(index))) &&
-			(omitted.inherited == nil || !slices.ContainsFunc(batch.getMessageIDs(index), omitted.inherited.Has))
+			(omitted.inherited == nil || !omitted.inheritedMessages.Has(uint32(index)))
 	}
 	x.withdrawnIDs = x.withdrawnIDs[:0]
 	for index := task.start + 1; index <= task.end; index++ {
@@ -334,8 +335,8 @@ func (out *adjRIBOut) prepareChunk(task *exportTask) (omitted omissions) {
 		if out.superseded.Len() > 0 {
 			omitted.superseded = &out.superseded
 		}
-		if task.holdsInheritedRoutes {
-			omitted.inherited = batch.inherited
+		if task.holdsInheritedRoutes && batch.inherited != nil {
+			omitted.inherited, omitted.inheritedMessages = batch.inherited, batch.getInheritedMessages()
 		}
 	}
 	if task.start == 0 && len(batch.ids) <= out.table.rib.exporter.limits.smallBatchSize {

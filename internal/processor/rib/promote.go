@@ -265,15 +265,15 @@ func (g *updateGroup) inheritChanges(e *exportTable, resumed []*adjRIBOut, journ
 			g.pending[priority].extend(exportPosition{e.position.version, maxSequence}).Add(id)
 		}
 	}
+	// A crash during a publication leaves many members with the same earlier watermark.
+	earlierChanges := map[uint64]*bitset.Sparse{maxSequence: {}}
 	for _, out := range resumed {
 		sequence := out.progress.watermark.Sequence
-		if sequence == maxSequence {
-			continue
+		if earlierChanges[sequence] == nil {
+			earlierChanges[sequence] = journal.listChangesBetween(sequence, maxSequence, unknown)
 		}
-		for id := range journal.getChangesAfter(sequence).All() {
-			if !unknown.Has(id) && !journal.mirror.isChangedAfter(id, maxSequence) {
-				out.backlogs[priorityUrgent].extend(exportPosition{e.position.version, sequence}).Add(id)
-			}
+		if changes := earlierChanges[sequence]; !changes.IsEmpty() {
+			out.backlogs[priorityUrgent].extend(exportPosition{e.position.version, sequence}).AddSparse(changes)
 		}
 	}
 }
@@ -285,6 +285,17 @@ type journalReader struct {
 	// ids holds the changes after the lowest watermark, in ascending order.
 	ids   []uint32
 	lists map[uint64]*bitset.Sparse
+}
+
+// listChangesBetween returns the prefixes, other than excluded, whose last change is after first and at most last.
+func (j *journalReader) listChangesBetween(first, last uint64, excluded *bitset.Set) *bitset.Sparse {
+	changes := new(bitset.Sparse)
+	for id := range j.getChangesAfter(first).All() {
+		if !excluded.Has(id) && !j.mirror.isChangedAfter(id, last) {
+			changes.Append(id)
+		}
+	}
+	return changes
 }
 
 func (j *journalReader) getChangesAfter(sequence uint64) *bitset.Sparse {

@@ -9,8 +9,9 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// changedPrefixCount prefixes lose their best path during the outage of measurePromotion.
-const changedPrefixCount = 1000
+// In measurePromotion, changedPrefixCount prefixes lose their best path during the outage. The
+// crash interrupts the export of unsentPrefixCount others, which half of the neighbors have been sent.
+const changedPrefixCount, unsentPrefixCount = 1000, 300
 
 // promotionCost is the work from PreparePromotion until every stream has written its changes.
 type promotionCost struct {
@@ -55,7 +56,7 @@ func newPairMember(t *testing.T, options Options, neighborCount int, prefixes []
 	return m
 }
 
-// prepareTakeover crashes an active RIB without changes in flight, and returns its standby.
+// prepareTakeover crashes an active RIB, and returns its standby.
 func prepareTakeover(t *testing.T, neighborCount int, prefixes []route.Prefix) (*pairMember, Promotion) {
 	fib := newMapFIB()
 	active := newPairMember(t, Options{FIB: fib}, neighborCount, prefixes)
@@ -63,6 +64,17 @@ func prepareTakeover(t *testing.T, neighborCount int, prefixes []route.Prefix) (
 	sequence, batches := active.CopyInstalled()
 	for batch := range batches {
 		assertEqual(t, "error of MirrorInstalled", standby.MirrorInstalled(0, batch), nil)
+	}
+	for _, session := range active.sessions[neighborCount/2:] {
+		session.receiver.setBlocked(true)
+	}
+	for _, member := range []*pairMember{active, standby} {
+		member.sessions[0].announce(t, makePath(0, 1), makePrefixes(len(prefixes), unsentPrefixCount)...)
+	}
+	waitUntilIdle()
+	for _, batch := range fib.getBatches()[sequence:] {
+		sequence++
+		assertEqual(t, "error of MirrorInstalled", standby.MirrorInstalled(sequence, batch), nil)
 	}
 	promotion := Promotion{FIB: fib, Sequence: sequence, Resumed: map[*Stream][route.FamilyCount]Watermark{}}
 	for index, session := range active.sessions {
@@ -140,8 +152,8 @@ func TestPromotionCostsOnePassOneEncodingAndOneWriteForEachNeighbor(t *testing.T
 	large := measurePromotion(t, fewNeighborCount, largePrefixCount)
 	for _, cost := range []promotionCost{small, wide, large} {
 		assertAtMost(t, "pass count", cost.passCount, 1)
-		assertAtMost(t, "batch count", cost.batchCount, 1)
-		assertEqual(t, "encoded prefix count", cost.encodedPrefixCount, changedPrefixCount)
+		assertAtMost(t, "batch count", cost.batchCount, 2)
+		assertEqual(t, "encoded prefix count", cost.encodedPrefixCount, changedPrefixCount+unsentPrefixCount)
 	}
 	assertEqual(t, "write count", wide.writeCount, manyNeighborCount)
 	const addedNeighborCount = manyNeighborCount - fewNeighborCount
