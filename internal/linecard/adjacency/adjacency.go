@@ -128,9 +128,6 @@ func (m *Machine) SetGraceDeadline(deadline, now time.Time) {
 	if !deadline.Equal(m.state.GraceDeadline) {
 		m.state.GraceDeadline, m.state.NextHelloAt = deadline, time.Time{}
 	}
-	if !deadline.IsZero() && m.state.Adjacency.State != isis.Up {
-		m.setState(isis.Down, "the card has no processor", now)
-	}
 }
 
 // Receive handles a PDU from the port, and reports whether the owner must pass it on to the processor.
@@ -205,7 +202,8 @@ func (m *Machine) receiveHello(hello *isis.Hello, now time.Time) error {
 func (m *Machine) applyHandshake(received isis.State, now time.Time) {
 	current := m.state.Adjacency.State
 	switch {
-	case !m.state.GraceDeadline.IsZero():
+	// Without a processor no handshake begins. One that has begun goes on, since the neighbor may be Up already.
+	case !m.state.GraceDeadline.IsZero() && current != isis.Initializing:
 		if received == isis.Down {
 			m.setState(isis.Down, "the neighbor reports Down", now)
 		}

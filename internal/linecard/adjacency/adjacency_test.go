@@ -255,3 +255,13 @@ func TestPortThatIsDownSendsNothing(t *testing.T) {
 		t.Errorf("sent %+v", p.sent)
 	}
 }
+
+func TestHandshakeThatHasBegunSurvivesTheLossOfTheProcessor(t *testing.T) {
+	p := newPair(t)
+	hello, _ := p.remote.Advance(p.now)
+	p.local.Receive(hello, p.now)
+	p.expectStates(isis.Initializing, isis.Down)
+	p.local.SetGraceDeadline(p.now.Add(time.Minute), p.now)
+	p.runFor(time.Second)
+	p.expectStates(isis.Up, isis.Up)
+}

@@ -35,6 +35,8 @@ type connection struct {
 	neighbor       Neighbor
 	neighborSide   tcp.Conn
 	neighborWriter io.Writer
+	// isReused is set if an earlier connection had the socket.
+	isReused bool
 	// ctx ends when the neighbor's side is closed.
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -112,12 +114,19 @@ func newConnection(neighbor Neighbor, neighborSide tcp.Conn) *connection {
 	return c
 }
 
-// startConnection relays c to the processor of owner, unless owner has ended.
+// startConnection relays c to the processor of owner, or holds it for the next one if owner has ended.
 func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Conn) {
-	c.attached, c.epoch = newAttachment(processorSide), owner.epoch
-	close(c.attached.ready)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.forgetHeld(c)
+	if owner != r.term {
+		_ = processorSide.Close()
+		c.epoch = owner.epoch
+		r.holdAgain(c.newNextConnection())
+		return
+	}
+	c.attached, c.epoch = newAttachment(processorSide), owner.epoch
+	close(c.attached.ready)
 	c.history, c.isLiveElsewhere, c.succession = r.getHistory(c.neighbor.Address), &r.isLiveElsewhere, &r.succession
 	c.endpoint, c.lastInputTime = r.endpoint, &r.lastInputTime
 	c.wakeDials = func() {
@@ -129,7 +138,7 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	c.tryRevocation = func(ctx context.Context, parameters *cardlink.SessionParameters) bool {
 		return r.revokeRoutes(ctx, neighbor, parameters)
 	}
-	if owner != r.term || r.anchoredElsewhere[neighbor.Address] || r.reconfigure(c) != nil {
+	if r.anchoredElsewhere[neighbor.Address] || r.reconfigure(c) != nil {
 		c.abort()
 		return
 	}
@@ -145,10 +154,8 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 		c.history.recordEnd(c)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if next != nil && r.held[neighbor.Address] == nil && neighbor.isCompatible(r.neighbors[neighbor.Address]) {
-			r.hold(next)
-		} else if next != nil {
-			next.close()
+		if next != nil {
+			r.holdAgain(next)
 		}
 		delete(r.connections, c.id)
 		r.keepEndedInput(c)

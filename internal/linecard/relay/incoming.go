@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
-	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/tcp"
 )
 
@@ -29,8 +28,6 @@ type heldConnection struct {
 	*connection
 	// cancel ends the handover.
 	cancel context.CancelFunc
-	// isReused is set if an earlier connection had the socket.
-	isReused bool
 	// isClaimed is set by whichever of serveHeld and a revocation takes the connection.
 	isClaimed atomic.Bool
 }
@@ -64,7 +61,7 @@ func (r *Relay) acceptConnection(source *listener, neighborSide tcp.Conn) (Neigh
 // hold requires mutex.
 func (r *Relay) hold(c *connection) {
 	ctx, cancel := context.WithCancel(context.Background())
-	held := &heldConnection{connection: c, cancel: cancel, isReused: c.epoch != fabric.Epoch{}}
+	held := &heldConnection{connection: c, cancel: cancel}
 	r.held[c.neighbor.Address] = held
 	go r.serveHeld(ctx, held)
 }
@@ -76,25 +73,27 @@ func getEndpoint(address *net.TCPAddr) netip.AddrPort {
 func (r *Relay) serveHeld(ctx context.Context, held *heldConnection) {
 	defer held.cancel()
 	owner, processorSide, err := r.waitForProcessor(ctx, held)
-
-	r.mutex.Lock()
-	if r.held[held.neighbor.Address] == held {
-		delete(r.held, held.neighbor.Address)
-	}
-	r.mutex.Unlock()
-
-	if held.isClaimed.Swap(true) {
-		if err == nil {
-			_ = processorSide.Close() // The processor sees a failed attempt.
-		}
+	wasClaimed := held.isClaimed.Swap(true)
+	if err == nil && !wasClaimed {
+		r.startConnection(owner, held.connection, processorSide)
 		return
 	}
-	if err != nil {
+	r.mutex.Lock()
+	r.forgetHeld(held.connection)
+	r.mutex.Unlock()
+	if err == nil {
+		_ = processorSide.Close() // The processor sees a failed attempt.
+	} else if !wasClaimed {
 		r.logger.Debug("incoming BGP connection closed", "neighbor", held.neighbor.Address, "reason", err)
 		held.close()
-		return
 	}
-	r.startConnection(owner, held.connection, processorSide)
+}
+
+// forgetHeld requires mutex.
+func (r *Relay) forgetHeld(c *connection) {
+	if held := r.held[c.neighbor.Address]; held != nil && held.connection == c {
+		delete(r.held, c.neighbor.Address)
+	}
 }
 
 // waitForProcessor offers held to the processor of each live term, until one

@@ -35,7 +35,9 @@ func TestRetainedInputReusesItsMemoryUntilATransferEnds(t *testing.T) {
 				log.retainFrom(log.end - min(log.end, uint64(2*size)))
 			}
 		}
-		if allocationCount := testing.AllocsPerRun(10, relayInput); allocationCount != 0 {
+		// A count includes what the goroutines of earlier tests allocate meanwhile.
+		countAllocations := func() float64 { return testing.AllocsPerRun(10, relayInput) }
+		if allocationCount := min(countAllocations(), countAllocations(), countAllocations()); allocationCount != 0 {
 			t.Errorf("20 reads of %d bytes allocate %v times, expected 0", size, allocationCount)
 		}
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"net/netip"
 	"reflect"
 	"time"
 
@@ -87,7 +88,29 @@ func (c *connection) isReoffered() bool {
 	return c.opening.isReoffered
 }
 
-// newNextConnection follows the end of relayInput on a reoffered connection.
+// holdAgain takes a result of newNextConnection, and closes it if it is outdated. It requires mutex.
+func (r *Relay) holdAgain(next *connection) {
+	if address := next.neighbor.Address; r.held[address] == nil && next.neighbor.isCompatible(r.neighbors[address]) {
+		r.hold(next)
+	} else {
+		next.close()
+	}
+}
+
+// hasInheritedHandshake reports whether the processor has been given a handshake of its predecessor
+// with the neighbor, of which its request to dial cannot have known. It requires mutex.
+func (r *Relay) hasInheritedHandshake(address netip.Addr) (found bool) {
+	for _, c := range r.connections {
+		if c.isReused && c.neighbor.Address == address {
+			c.mutex.Lock()
+			found = found || !c.isEnding && c.parameters == nil && c.epoch == r.term.epoch
+			c.mutex.Unlock()
+		}
+	}
+	return found
+}
+
+// newNextConnection moves the socket of c, on which no relayInput runs, to a new connection.
 func (c *connection) newNextConnection() *connection {
 	c.writeMutex.Lock() // The OPEN may still be on its way to the socket.
 	defer c.writeMutex.Unlock()
@@ -97,7 +120,7 @@ func (c *connection) newNextConnection() *connection {
 	defer c.mutex.Unlock()
 	_ = c.neighborSide.SetReadDeadline(time.Time{})
 	next := newConnection(c.neighbor, c.neighborSide)
-	next.readAhead.input, next.epoch = append(c.opening.input, c.readAhead.input...), c.epoch
+	next.readAhead.input, next.epoch, next.isReused = append(c.opening.input, c.readAhead.input...), c.epoch, true
 	next.opening = opening{sentOpen: c.opening.sentOpen, isOpenOwed: c.opening.sentOpen != nil}
 	c.cancel()
 	return next

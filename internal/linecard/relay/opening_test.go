@@ -58,6 +58,10 @@ func TestSuccessorCompletesHandshake(t *testing.T) {
 
 			successorEnd := card.acceptOffer(secondEpoch, card.neighbors[0])
 			card.expectText(successorEnd, "firstsecond")
+			card.listenAsNeighbor(card.neighbors[0])
+			if _, err := card.requestDial(secondEpoch, card.neighbors[0]); err == nil {
+				t.Error("the card began a second handshake")
+			}
 			card.write(successorEnd, test.nextOpen)
 			if test.sentOpen == "" {
 				card.expectText(neighborEnd, test.nextOpen)

@@ -22,7 +22,7 @@ func (r *Relay) serveOpen(processorSide net.Conn, request cardlink.RelayRequest)
 	var neighbor Neighbor
 	var history *neighborHistory
 	err := r.runWhenGranted(request, func(isGranted bool) (isDone bool, err error) {
-		if held := r.held[request.Neighbor]; held != nil && isEstablished(held.neighborSide) {
+		if held := r.held[request.Neighbor]; held != nil && isEstablished(held.neighborSide) || r.hasInheritedHandshake(request.Neighbor) {
 			return true, errIncomingHeld // A second handshake could make one restart look like two.
 		}
 		owner, history = r.term, r.getHistory(request.Neighbor)

@@ -1,0 +1,49 @@
+# Counting the failures that a neighbor notices
+
+## Problem
+
+The main job kills a processor of a router that is `ready`, in a network where only routes change. A carrier's processor fails at any time. Nothing measured that.
+
+## The benchmark
+
+| Option | Result |
+| --- | --- |
+| Teach the lab and its checker Ethernet | Not built. The lab's routers share one namespace, and the checker would need a model of each disturbance. |
+| Emulate the IS-IS neighbors and reflectors too | Not built. It needs a second IS-IS speaker, and real routers report their resets anyway. |
+| Four real routers in namespaces, with the lab's speakers and probes on veth pairs | Chosen (`11cb8d2`). |
+
+It has no model of the tables. Half of the prefixes never change, so any withdrawal of one is wrong, and each flow must keep the exit of its first probe.
+The final tables are compared with those after a restart of all four routers. A wrong route that churn corrects before then goes unseen.
+Every effect counts against the last fault before it, even if a link or the host caused it. A test stops two cards, and requires each kind of effect but a wrong table.
+
+Two wrong guesses about when the standby is "loaded": `standby_synchronized` only says that graceful restart would work, and a processor that was
+stopped and continued reports its old epoch as ready for some milliseconds. Both made the benchmark fail a router without a standby.
+
+## What it found
+
+A model ran all of these with 8 neighbors and 12,000 prefixes, on a machine with a load of 40 to 190 on 32 CPUs.
+
+| Faults | Visible | Causes |
+| --- | --- | --- |
+| 60 | 2 | A handshake; the first wrong guess |
+| 200 | 2 | The second wrong guess; the new session of a neighbor that had been restarting during the previous takeover |
+| 60 | 0 | |
+| 400 | 6 | Four handshakes; an IS-IS handshake; probes that were 60 ms late, untraced |
+
+## Handshakes
+
+A takeover reset every connection whose handshake the router had not confirmed. That lasts as long as the neighbor takes to answer, and for a whole second after a silent failure.
+
+| Option | Result |
+| --- | --- |
+| Log each connection for the standby before the OPEN | Not built. It adds a wait and a record to each attempt, and still leaves the time before the record. |
+| Let the card do the handshake | Not built. It would need the session's whole state machine. |
+| The card keeps the first bytes, and offers the socket to the successor as a new connection | Chosen (`ab74ace`). No processor stores anything. |
+
+The invariant is that a connection depends on no processor until the router has sent more than its OPEN. The card drops the successor's OPEN if the one
+already sent can stand for it, and otherwise resets the connection as before.
+
+The first version left the four resets in 400 faults. By reading, the card still closed a socket whose epoch ended between the dial and the relay, and the successor
+dialed beside the handshake that it was being given. A dial that is in flight at the end of an epoch is still abandoned.
+
+The IS-IS adjacency had the same gap: a card dropped one that was Initializing when it lost its processor, although the neighbor could be Up. It now completes it.
