@@ -20,6 +20,7 @@ const (
 )
 
 // bfdPeer is an asynchronous BFD endpoint with the C bit. It detects the router's silence after 150 ms.
+// Time in which one of the test's CPUs does not run is no silence of the router.
 // It advertises a multiplier of 8, so that a stall of the test process fails no session.
 type bfdPeer struct {
 	speaker                           *speaker
@@ -57,7 +58,11 @@ func (s *speaker) startBFD() {
 	go func() {
 		for ; s.router.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			p.mutex.Lock()
-			if p.silentTickCount++; p.state >= bfdInit && p.silentTickCount > 7 && (p.state == bfdUp || time.Since(p.lastReceiveTime) > 3*time.Second) && !p.hasUnreadPacket() {
+			if areAllCPUsRunning() {
+				p.silentTickCount++
+			}
+			isDetecting := p.state == bfdUp || p.state == bfdInit && time.Since(p.lastReceiveTime) > 3*time.Second
+			if isDetecting && p.silentTickCount > 7 && !p.hasUnreadPacket() {
 				p.failSession("timeout")
 			}
 			if time.Since(p.lastTransmitTime) >= 38*time.Millisecond {
