@@ -39,9 +39,21 @@ func TestLoopbackSessionsMoveWhenTheirCardsFailAndLoseNoPing(t *testing.T) {
 	a.addSession(2, 3, true)
 	edit := strings.NewReplacer("card_count: 4", "card_count: 8", "card: 1", "card: 6", "card: 2", "card: 7",
 		"update_source: loopback", "update_source: loopback, passive: true")
-	a.routers[2] = testbed.StartRouter(a.namespaces[2], edit.Replace(a.getConfig(2)))
+	// The neighbors are added when all cards are in service, since the first of those could be the card of a link.
+	neighbors := a.neighbors[2]
+	a.neighbors[2] = ""
+	reflector := testbed.StartRouter(a.namespaces[2], edit.Replace(a.getConfig(2)))
+	a.routers[2], a.neighbors[2] = reflector, neighbors
+	waitForCards := func() {
+		testbed.WaitForResult(reflector, "all cards are in service", func(cards []api.CardStatus) bool {
+			return len(cards) == 8 && !slices.ContainsFunc(cards, func(card api.CardStatus) bool { return !card.Ready })
+		}, "show", "cards")
+	}
+	waitForCards()
+	reflector.WaitUntilReady()
+	reflector.Commit(edit.Replace(a.getConfig(2)))
 	a.start(1, 3)
-	reflector, flows := a.routers[2], a.startFlows()
+	flows := a.startFlows()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGSTOP} {
 		before, other := getNeighbor(reflector, "10.255.0.3"), getNeighbor(reflector, "10.255.0.1")
 		client := getNeighbor(a.routers[3], "10.255.0.2")
@@ -67,6 +79,7 @@ func TestLoopbackSessionsMoveWhenTheirCardsFailAndLoseNoPing(t *testing.T) {
 			t.Errorf("%s: the client has %+v, expected %d restarts and no flap", signal, finalClient, client.RestartCount)
 		}
 		requireNoLoss(flows)
+		waitForCards()
 	}
 }
 
