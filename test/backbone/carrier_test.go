@@ -154,7 +154,7 @@ func TestCarrierWithBIRDAndFRRInEveryRole(t *testing.T) {
 	var flows []*testbed.PingFlow
 	for _, pair := range pairs {
 		for _, address := range getHostAddresses(pair[1]) {
-			flows = append(flows, c.hosts[pair[0]].StartPingFlow(address))
+			flows = append(flows, c.hosts[pair[0]].StartSteadyPingFlow(address))
 		}
 	}
 	before := c.observeFRR()

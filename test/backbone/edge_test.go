@@ -176,7 +176,7 @@ func (e *edgeNetwork) watchSessions() (requireSameSessions func()) {
 // watchTraffic is watchSessions with a ping flow to the server in each family, which must lose no reply.
 func (e *edgeNetwork) watchTraffic() (requireUndisturbed func()) {
 	requireSameSessions := e.watchSessions()
-	flows := []*testbed.PingFlow{e.client.StartPingFlow(families[0].server), e.client.StartPingFlow(families[1].server)}
+	flows := []*testbed.PingFlow{e.client.StartSteadyPingFlow(families[0].server), e.client.StartSteadyPingFlow(families[1].server)}
 	return func() {
 		e.t.Helper()
 		for _, flow := range flows {

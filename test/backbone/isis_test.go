@@ -152,7 +152,7 @@ func (a *area) startFlows() (flows []*testbed.PingFlow) {
 	const from, to = 1, 3
 	a.hosts[from].WaitForPing(getHostAddresses(to)...)
 	for _, address := range getHostAddresses(to) {
-		flows = append(flows, a.hosts[from].StartPingFlow(address))
+		flows = append(flows, a.hosts[from].StartSteadyPingFlow(address))
 	}
 	return flows
 }
@@ -427,7 +427,7 @@ routes:
 	a.routers[2].Commit(getConfig(2, "secret1"))
 	a.start()
 	a.hosts[1].WaitForPing("10.2.0.10")
-	flow, before := a.hosts[1].StartPingFlow("10.2.0.10"), a.observeIGP()
+	flow, before := a.hosts[1].StartSteadyPingFlow("10.2.0.10"), a.observeIGP()
 	a.routers[1].WaitForTakeover(a.routers[1].SignalActive(syscall.SIGKILL))
 	killBothProcessors(a.routers[2])
 	flow.RequireNoLoss()

@@ -62,8 +62,12 @@ func (n *Namespace) RunIperf(server *Namespace, address string, flags ...string)
 	return result.End.SumReceived.Bytes
 }
 
-// pingInterval separates the echo requests of a PingFlow.
-const pingInterval = 5 * time.Millisecond
+const (
+	// pingInterval separates the echo requests of a PingFlow.
+	pingInterval = 5 * time.Millisecond
+	// steadyReplyCount exceeds the burst that a card passes to the kernel for a host whose MAC address it lacks.
+	steadyReplyCount = 20
+)
 
 // PingFlow is a continuous ping that counts the replies to each request.
 type PingFlow struct {
@@ -72,6 +76,8 @@ type PingFlow struct {
 	mutex       sync.Mutex
 	// replyCounts has an element for each request.
 	replyCounts []int
+	// firstIndex is that of the first request that is judged.
+	firstIndex int
 }
 
 // StartPingFlow pings destination every 5 ms until the end of the test.
@@ -98,6 +104,33 @@ func (n *Namespace) StartPingFlow(destination string) *PingFlow {
 		group.Wait()
 	})
 	return flow
+}
+
+// StartSteadyPingFlow waits for steadyReplyCount replies in a row, and judges the requests from the first of those on.
+// A single reply does not show that the cards have learned the MAC addresses of the hosts.
+func (n *Namespace) StartSteadyPingFlow(destination string) *PingFlow {
+	n.T.Helper()
+	flow := n.StartPingFlow(destination)
+	WaitUntil(n.T, destination+" answers the ping flow steadily", flow.findSteadyStart)
+	if flow.firstIndex > 0 {
+		n.T.Logf("the ping flow to %s is steady from request %d on", destination, flow.firstIndex)
+	}
+	return flow
+}
+
+// findSteadyStart sets firstIndex, and reports whether the flow has become steady.
+func (f *PingFlow) findSteadyStart() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.firstIndex = 0
+	for index, count := range f.replyCounts {
+		if count == 0 {
+			f.firstIndex = index + 1
+		} else if index+1-f.firstIndex == steadyReplyCount {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *PingFlow) sendRequests(conn *net.IPConn, destination *net.IPAddr, messageType icmp.Type, id int) {
@@ -140,7 +173,7 @@ func (f *PingFlow) CountFaults() (lostCount, duplicatedCount int) {
 	getCounts := func() []int {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return slices.Clone(f.replyCounts)
+		return slices.Clone(f.replyCounts[f.firstIndex:])
 	}
 	sentCount := len(getCounts())
 	WaitUntil(f.namespace.T, f.destination+" answers the ping flow", func() bool { return slices.Contains(getCounts()[sentCount:], 1) })
