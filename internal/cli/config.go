@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -182,10 +183,18 @@ func newConfigHistoryCommand() *cobra.Command {
 	return newQueryCommand(command, func(ctx context.Context, call invocation) ([]api.Revision, error) {
 		return call.client.GetConfigHistory(ctx)
 	}, func(output *textOutput, history []api.Revision) {
-		output.printRow("Revision", "Time", "User", "Request ID", "Comment")
+		// The user comes last, and only if one is recorded, so that a script's columns stay where they were.
+		columnCount := 4
+		if slices.ContainsFunc(history, func(revision api.Revision) bool { return revision.User != "" }) {
+			columnCount++
+		}
+		output.printRow([]any{"Revision", "Time", "Request ID", "Comment", "User"}[:columnCount]...)
 		for _, revision := range history {
-			output.printRow(revision.Revision, formatTimestamp(revision.Time), cmp.Or(revision.User, absentValue),
-				cmp.Or(revision.RequestID, absentValue), cmp.Or(revision.Comment, absentValue))
+			cells := []any{
+				revision.Revision, formatTimestamp(revision.Time), cmp.Or(revision.RequestID, absentValue),
+				cmp.Or(revision.Comment, absentValue), cmp.Or(revision.User, absentValue),
+			}
+			output.printRow(cells[:columnCount]...)
 		}
 		if len(history) > 0 {
 			printConfirmDeadline(output, history[len(history)-1])

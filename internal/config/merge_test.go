@@ -59,7 +59,7 @@ func TestMergeRefusesAmbiguousChanges(t *testing.T) {
 	for change, expected := range map[string]string{
 		"":                                "change:1: the file is empty",
 		"- name":                          "change:1: expected a mapping",
-		"name: a\nnmae: b":                `change:2: unknown field "nmae"`,
+		"name: a\ntitle: b":               `change:2: unknown field "title"`,
 		"name: a\nName: b":                `change:2: key "Name" is already set on line 1`,
 		"neighbors:\n":                    "change:1: neighbors: the value is missing",
 		"neighbors: []":                   "change:1: neighbors: an empty list changes nothing",
