@@ -21,7 +21,7 @@ const (
 	// MaximumRouteCost limits the terms of all keys of one route: those of every route, of the prefix lists that contain one
 	// prefix, of routeASCount AS numbers and of routeCommunityCount communities. Each of the latter is chosen to add the most,
 	// so any other AS number or community adds at most as much as the last chosen one. No route's cost outgrows its size.
-	MaximumRouteCost                  = 256
+	MaximumRouteCost                  = 128
 	routeASCount, routeCommunityCount = 10, 32
 	// A term costs 1, or slowPatternCost if its pattern has no DFA. Each AS list adds 1, as do rangesPerUnit ranges of communities.
 	slowPatternCost, rangesPerUnit = 10, 8

@@ -81,7 +81,7 @@ func TestCostLimitAddsTheKeysOfOneRoute(t *testing.T) {
 			t.Fatal(err)
 		}
 		err = router.CheckNew()
-		if (err == nil) != test.isAdmitted || err != nil && !strings.Contains(err.Error(), "the limit is 256") {
+		if (err == nil) != test.isAdmitted || err != nil && !strings.Contains(err.Error(), "the limit is 128") {
 			t.Errorf("%+v: the error is %v", test, err)
 		}
 	}
@@ -94,8 +94,8 @@ func TestCostLimitNamesTheTerms(t *testing.T) {
 	}{
 		{MaximumPolicyCost, `as_path: "%[1]d"`, "65 terms ([0], [1], [2], [3], [4], and more up to [64]), which cost 65 units"},
 		{7, `as_path: "1.{22}%[1]d$"`, "every route is tested against 8 terms"},
-		{MaximumRouteCost, `as_path: "_174_.*%[1]d"`, "a route through AS 174 is tested against 257 terms"},
-		{MaximumRouteCost, `communities: ["1:2"]`, "a route with the community 1:2 is tested against 257 terms"},
+		{MaximumRouteCost, `as_path: "_174_.*%[1]d"`, "a route through AS 174 is tested against 129 terms"},
+		{MaximumRouteCost, `communities: ["1:2"]`, "a route with the community 1:2 is tested against 129 terms"},
 	} {
 		err := parsePolicy(t, formatTerms(test.termCount, "{match: {"+test.match+"}, set: {med: %[2]d}}")).CheckNew()
 		if err == nil || !strings.Contains(err.Error(), test.expected) {

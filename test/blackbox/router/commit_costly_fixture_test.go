@@ -4,6 +4,8 @@ package router
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -17,23 +19,44 @@ func startCostlyPolicyRouter(t *testing.T, termCount int) (r *router, observer *
 	return r, observer, feeds
 }
 
-// startStalledCommitRouter is loadFeeds for a test that bounds a delay. Unless termCount is 1, the policy also has as many terms
-// without an index key as a commit admits, and the commit's background pass stands still until setPassStalled.
+// startStalledCommitRouter is loadFeeds for a test that bounds a delay. Unless termCount is 1, the policy is also
+// the costliest that a commit admits, and the commit's background pass stands still until setPassStalled.
 func startStalledCommitRouter(t *testing.T, termCount int) (r *router, observer *speaker, feeds []*speaker) {
-	const maximumPolicyCost = 64
 	r = newSerialRouter(t)
 	r.useFailpointsBinary()
 	observer, feeds = r.loadFeeds(termCount)
 	if termCount > 1 {
-		var terms []fields
-		for index := range maximumPolicyCost - 2 { // The last term costs 1, and a test may add one.
-			terms = append(terms, fields{"match": fields{"as_path": fmt.Sprint(900_001 + index)}, "action": "reject"})
-		}
-		policies := r.config["policies"].(fields)
-		policies["from-transit"] = append(terms, policies["from-transit"].([]fields)...)
+		r.extendPolicyToCostLimit()
 		r.setPassStalled(true)
 	}
 	return r, observer, feeds
+}
+
+// extendPolicyToCostLimit adds terms to the policy of loadFeeds, against which every route of a feed is tested, and which
+// match none. It leaves one unit for a term of the test, and fails if the router admits a costlier policy.
+func (r *router) extendPolicyToCostLimit() {
+	const (
+		maximumPolicyCost, maximumRouteCost = 64, 128
+		// The limit assumes a route through 10 ASes. Nine of them select one term of loadFeeds each, and the tenth is AS 174.
+		otherASCost = 9
+	)
+	buildTerms := func(format string, count int) (terms []fields) {
+		for index := range count {
+			terms = append(terms, fields{"match": fields{"as_path": fmt.Sprintf(format, 900_001+index)}, "action": "reject"})
+		}
+		return terms
+	}
+	policies := r.config["policies"].(fields)
+	terms := slices.Concat(
+		buildTerms("%d", maximumPolicyCost-2), // The last term costs 1, and a test may add one.
+		buildTerms("_174_.*%d", maximumRouteCost-maximumPolicyCost-otherASCost),
+		policies["from-transit"].([]fields))
+	policies["from-transit"] = append(buildTerms("_174_.*%d$", 2), terms...)
+	expected := fmt.Sprintf("cost %d units, but the limit is %d", maximumRouteCost+1, maximumRouteCost)
+	if _, err := r.tryCommand("config", "check", r.writeConfig()); err == nil || !strings.Contains(err.Error(), expected) {
+		r.t.Fatalf("the check of the policy with two more terms returns %v, expected %q", err, expected)
+	}
+	policies["from-transit"] = terms
 }
 
 // loadFeeds starts r with 20 feeds of the same prefixes, of which the first is the best. It then edits
