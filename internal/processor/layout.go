@@ -188,7 +188,9 @@ func (l *layout) getCardSettings() cardlink.Settings {
 	settings.Drain = l.config.Drain
 	settings.SettingsHashes = map[netip.Addr]uint64{}
 	for _, neighbor := range l.config.Neighbors {
-		settings.SettingsHashes[neighbor.Address] = l.config.HashSessionSettings(&neighbor)
+		if !l.ports[neighbor.Port].Disabled { // Without a processor, the card then ends the session like that of a removed neighbor.
+			settings.SettingsHashes[neighbor.Address] = l.config.HashSessionSettings(&neighbor)
+		}
 	}
 	if l.config.hasGracefulRestart() {
 		settings.GracePeriod = l.config.BGP.GracePeriod
