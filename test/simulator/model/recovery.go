@@ -77,6 +77,13 @@ func (m *Model) Forget(neighbors Set) {
 	}
 }
 
+// Await follows Forget, for a neighbor whose session only the router may have seen established.
+func (m *Model) Await(index int) {
+	for family := range m.sources[index].families {
+		m.sources[index].families[family].awaitedUntil = never
+	}
+}
+
 // isQuiet reports whether no neighbor is restarting, or has a reason to.
 func (m *Model) isQuiet() bool {
 	for index := range m.sources {

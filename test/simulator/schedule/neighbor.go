@@ -51,6 +51,8 @@ type neighbor struct {
 	isRestartKnown bool
 	// closeTime is the last time at which something permitted the router to end the connection.
 	closeTime model.Time
+	// isHalfEstablished is set if the neighbor has sent the KEEPALIVE of a handshake, and has not read one since.
+	isHalfEstablished bool
 	// outageTime is when the cards lost their processor, if none can have continued the connection since. Otherwise it is 0.
 	outageTime model.Time
 	// mayBeIdle is set if the router may refuse the neighbor because of a limit.
@@ -155,6 +157,7 @@ func (n *neighbor) serve(socket *virtual.Conn) {
 		case messageType == bgp.TypeOpen && !isEstablished:
 			open, _ = bgp.ParseOpen(message) // The check of the settings reports an error.
 			_, _ = socket.Write(bgp.AppendKeepalive(nil))
+			n.isHalfEstablished = true
 		case messageType == bgp.TypeKeepalive && !isEstablished:
 			_ = socket.SetReadDeadline(time.Time{})
 			n.establish(&open)
@@ -197,6 +200,7 @@ func describeEnd(notification []byte, err error) string {
 func (n *neighbor) establish(open *bgp.Open) {
 	n.connection, n.changeTime, n.isConfirmed = n.socket, n.getTime(), false
 	n.connectionCount++
+	n.isHalfEstablished = false
 	n.settings = model.Settings{HoldSeconds: int(open.HoldTime.Seconds()), LacksIPv6: !open.Families[route.IPv6]}
 	n.trace("neighbor %d: established with %+v, own R %t F %t, router's R %t F %v",
 		n.index, n.settings, n.hasRestarted, !n.hasRebooted, open.GracefulRestart.Restarted, open.GracefulRestart.Forwarding)

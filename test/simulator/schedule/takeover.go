@@ -104,6 +104,11 @@ func (s *schedule) expectTakeover(before status) {
 		}
 	}
 	s.model.Forget(forgotten)
+	for _, n := range s.neighbors {
+		if n.isHalfEstablished && forgotten.Has(n.index) {
+			s.model.Await(n.index)
+		}
+	}
 	s.trace("takeover may close %08b and forget %08b; ready %t %q", closed, forgotten, before.isReady, before.redundancy.Reason)
 	if s.hasCardFault() {
 		for slot := range s.cards {
