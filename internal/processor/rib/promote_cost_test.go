@@ -160,3 +160,21 @@ func TestPromotionCostsOnePassOneEncodingAndOneWriteForEachNeighbor(t *testing.T
 	assertAtMost(t, "allocation count of a neighbor", (wide.allocationCount-small.allocationCount)/addedNeighborCount, 40)
 	assertAtMost(t, "allocation count of the unchanged prefixes", large.allocationCount-small.allocationCount, 2000)
 }
+
+func TestPromotionEncodesButSendsNothingBeforeTheCardsHaveInstalledIt(t *testing.T) {
+	prefixes := makePrefixes(0, 10)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		var initialCount uint64
+		s.beforePromotion = func() {
+			r.fib.setBlocked(true)
+			s.PreparePromotion()
+			s.sessions[0].withdraw(t, prefixes...)
+			initialCount = s.exporter.encodedPrefixCount.Load()
+		}
+		r.promote(s)
+		r.assertSent(0, 0)
+		assertEqual(t, "encoded prefix count", int(s.exporter.encodedPrefixCount.Load()-initialCount), len(prefixes))
+		r.fib.setBlocked(false)
+		r.assertSent(len(prefixes), 0)
+	})
+}
