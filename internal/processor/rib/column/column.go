@@ -25,6 +25,9 @@ func prefersArray(count int, idLimit uint32) bool {
 	return count > max(3000, min(int(idLimit)/4, max(smallCount, int(idLimit)/22)))
 }
 
+// prefetchWindowSize is the number of slots that a long operation on a hash table loads together.
+const prefetchWindowSize = 64
+
 // Column is a map from IDs to values, in which 0 means absent. It is not safe
 // for concurrent modification.
 type Column struct {
@@ -76,6 +79,12 @@ func (c *Column) Prefetch(ids, scratch []uint32) {
 	c.slots.Prefetch(scratch[:len(ids)])
 }
 
+// prefetchWindow takes at most prefetchWindowSize IDs.
+func (c *Column) prefetchWindow(ids []uint32) {
+	var scratch [prefetchWindowSize]uint32
+	c.Prefetch(ids, scratch[:])
+}
+
 // Swap assigns values to ids in order, and stores the previous values in
 // previous. idLimit is above every ID in use.
 func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
@@ -86,6 +95,9 @@ func (c *Column) Swap(ids, values, previous []uint32, idLimit uint32) {
 		if c.count*4 >= c.slots.Len()*3 {
 			c.Reserve(max(c.count, c.expectedCount), idLimit)
 			continue
+		}
+		if len(ids)%prefetchWindowSize == 0 {
+			c.prefetchWindow(ids[:prefetchWindowSize])
 		}
 		previous[0] = c.swapSparse(ids[0], values[0])
 		c.count += countPresent(values[0]) - countPresent(previous[0])
@@ -140,9 +152,13 @@ func (c *Column) ReadRange(values []uint32, start uint32) {
 
 // ListSparse appends the IDs of a sparse column in ascending order, and their values.
 func (c *Column) ListSparse(ids, values []uint32) (allIDs, allValues []uint32) {
-	ids, values = slices.Grow(ids, c.count), slices.Grow(values, c.count)
-	for id := range c.present.All() {
-		ids, values = append(ids, id), append(values, c.slots.At(c.findSlot(id)).value)
+	start := len(ids)
+	ids, values = slices.AppendSeq(slices.Grow(ids, c.count), c.present.All()), slices.Grow(values, c.count)
+	for window := range slices.Chunk(ids[start:], prefetchWindowSize) {
+		c.prefetchWindow(window)
+		for _, id := range window {
+			values = append(values, c.slots.At(c.findSlot(id)).value)
+		}
 	}
 	return ids, values
 }
