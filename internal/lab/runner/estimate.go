@@ -25,9 +25,9 @@ const (
 	// maxLinkTableCount bounds the tables that a router receives from others, which send only best paths.
 	maxLinkTableCount = 18
 	// A processor has threadsPerProcessor beside its GOMAXPROCS. The lab's own processes have threadsPerLab and threadsPerLabCPU.
-	threadsPerSupervisor = 14
+	threadsPerSupervisor = 5
 	threadsPerProcessor  = 12
-	threadsPerCard       = 8
+	threadsPerCard       = 5.5
 	threadsPerLab        = 64
 	threadsPerLabCPU     = 3
 	// idleCoresPerProcess is mostly heartbeats, and idleCoresPerNeighbor is BFD at both ends.
@@ -78,7 +78,7 @@ func EstimateResources(network *topology.Topology, machine, prefixCount int) Est
 		estimate.RouterCount++
 		estimate.NeighborCount += len(router.Neighbors)
 		estimate.ProcessCount += 1 + fabric.ProcessorCount + cardCount
-		estimate.ThreadCount += threadsPerSupervisor + cardCount*threadsPerCard +
+		estimate.ThreadCount += threadsPerSupervisor + int(float64(cardCount)*threadsPerCard) +
 			fabric.ProcessorCount*(threadsPerProcessor+getProcessorParallelism(runtime.NumCPU(), len(routers)))
 		estimate.BurstCores += float64(cardCount)*burstCoresPerCard + float64(len(router.Neighbors))*burstCoresPerNeighbor
 		pathCount := int64(tableCount * float64(prefixCount))

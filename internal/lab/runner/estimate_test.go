@@ -23,7 +23,7 @@ func TestEstimateNamesEveryShortage(t *testing.T) {
 
 // The first carrier is that of examples/fleet-400-small.yaml, and 32,768 is a common kernel.pid_max.
 func TestEstimateRefusesAFleetThatExceedsThePIDLimit(t *testing.T) {
-	for routerCount, isRefused := range map[int]bool{400: true, 200: false} {
+	for routerCount, isRefused := range map[int]bool{400: false, 500: true} {
 		estimate := EstimateResources(expandNetwork(t, topology.Carrier{RouterCount: routerCount, NeighborCount: 6}), 0, 2000)
 		err := estimate.checkAgainst(capacity{estimate.MemoryBytes, estimate.DescriptorCount, 32_768, 32}, 0)
 		if strings.Contains(fmt.Sprint(err), "kernel.pid_max") != isRefused {
