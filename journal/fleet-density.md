@@ -14,6 +14,16 @@ on shared virtual machines, unless a count is given.
 | Supervisor | 15 | 7.3 | Waits on a pidfd in the poller. That alone gave 13.7, because ten concurrent starts had already made the threads. Starts are now serial. |
 | Processor | 21 | 11 | The lab lowers `GOMAXPROCS` when more than 16 routers share a machine. |
 
+Shutdown handling later brought `signal.Notify` back to the cards, and the estimate for a router rose to 104 threads, or 41,760 for 400.
+
+| Change | Threads afterwards, with `GOMAXPROCS=1` |
+| --- | --- |
+| A signal handler in assembly that increments an eventfd, for which the poller waits (94b6a496) | Card 5.0 to 5.5, processor 12.3 to 12.6, supervisor still 11.6 |
+| The same handler in the supervisor, which also ends its idle threads 2 s after its start (ec83ef04) | Supervisor 4.2 |
+
+That is 70 to 73 for a router, counted in fleets of 12 and 18, so 400 should need about 29,000. They were not started again.
+A signalfd would need no assembly, but it needs the signal blocked on every thread, and the runtime unblocks SIGINT and SIGTERM on each new one.
+
 ## Idle CPU
 
 25 routers with 60 sessions each kept 57% of an 8-core machine busy, at 106,000 context switches a second. `perf`
