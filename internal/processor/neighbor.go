@@ -167,7 +167,7 @@ func (n *neighbor) prepareCommit(previous, current *layout) (reconfigure func())
 	return func() {
 		n.peer.Reconfigure(n.adoptConfig(current.config), resetReason)
 		if err := cmp.Or(limitError, n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes)); err != nil {
-			n.peer.Fail(err)
+			n.peer.FailAndWait(err) // A successor does not check the routes against a limit that the directory shows as applied.
 		}
 		n.publishEntry(func(entry *fib.Neighbor) { entry.MaximumPrefixes = configured.MaximumPrefixes })
 	}

@@ -202,6 +202,11 @@ func (p *Peer) Fail(err error) {
 	p.post(func(m *machine) { m.failSession(err) })
 }
 
+// FailAndWait is Fail, and returns after the Handler's calls.
+func (p *Peer) FailAndWait(err error) {
+	p.postAndWait(func(m *machine) { m.failSession(err) })
+}
+
 // Stop closes every connection without a NOTIFICATION and without a Handler
 // call, so the neighbor sees a restart, unless another processor continues the connection. It returns when all goroutines have ended.
 func (p *Peer) Stop() {
