@@ -109,7 +109,12 @@ func (out *adjRIBOut) beginConnection(rules *exportRules) {
 		out.enterGroup(rules)
 		return
 	}
+	earlierRules := absent.group.rules
 	out.replaceMember(absent, rules)
+	if earlierRules.getFilterKey() != rules.getFilterKey() && !n.rib.isStandby.Load() {
+		// The outdated prefixes join the end of the transfer. The comparison makes the withdrawals among them urgent.
+		out.scheduleComparison(earlierRules)
+	}
 	out.repeats, out.lastWritten, n.absent[family] = absent.repeats, absent.lastWritten, nil
 	if n.rib.isStandby.Load() { // It sends no End-of-RIB that would end the presumption, so resume starts it again.
 		out.presumption = presumption{}

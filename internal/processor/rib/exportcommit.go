@@ -61,8 +61,8 @@ func (s *commitState) hasPostponed() bool {
 	return s.postponed[priorityUrgent].Len()+s.postponed[priorityBulk].Len() > 0
 }
 
-// scheduleComparison records that the neighbor's routes were sent under previousRules,
-// except for those from even earlier ones. Every prefix must be outdated.
+// scheduleComparison records that the neighbor's routes of the outdated prefixes were sent under previousRules,
+// except for those from even earlier ones.
 func (out *adjRIBOut) scheduleComparison(previousRules *exportRules) {
 	e, since := &out.table.export, out.beginTransfer()
 	index := slices.IndexFunc(e.replacedExports, func(r *replacedExport) bool {
@@ -74,6 +74,7 @@ func (out *adjRIBOut) scheduleComparison(previousRules *exportRules) {
 	}
 	added := &replacedExport{rules: previousRules, configVersion: e.configVersion, previous: out.unchecked}
 	added.extend(since).AddSet(&e.present)
+	added.RetainSet(&e.outdated)
 	for previous := range out.unchecked.iterateChain {
 		added.RemoveSet(&previous.Set)
 	}
