@@ -388,6 +388,8 @@ func (out *adjRIBOut) claimBatch(encoder *encoder, priority priority) bool {
 	}
 	dirty := out.chooseDirtySet(priority)
 	out.isLagging, out.fairness.prefersBacklog[priority] = false, dirty == &out.group.pending[priority]
+	// The member's own claims alternate, so the time that it takes to encode one is no wait for faster members.
+	out.fairness.backlogWaitStarts[priority] = time.Time{}
 	out.table.newBatch(dirty, encoder)
 	out.group.distributeBatch(encoder, priority, dirty)
 	return true
