@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/processor/rib"
 )
 
 // A late card costs its neighbors time and nothing else. The successor learns three things from the card, and can do without
@@ -50,23 +51,30 @@ func (c *Continued) ConfirmWatermarks(ctx context.Context, all []*Continued) (Wa
 	if err != nil {
 		return watermarks, err
 	}
-	for _, other := range all {
-		if other.LateInput != nil {
-			other.FinishLateInput(ctx.Done())
-		}
-	}
+	FinishLateInputs(all, ctx.Done())
 	if err := c.state.Tables.GetRIB().WaitSelected(ctx); err != nil {
 		return watermarks, err
 	}
 	return watermarks, c.Stream.ConfirmWatermarks(watermarks, lostChanges)
 }
 
-// FinishLateInput follows the promotion. It returns once the session has read the late input, or its relay has ended, or done is closed.
-func (c *Continued) FinishLateInput(done <-chan struct{}) {
-	select {
-	case <-c.continuation.CaughtUp():
-		c.LateInput.Finish()
-	case <-c.continuation.Ended(): // The sweep or flush that follows finishes the input.
-	case <-done:
+// FinishLateInputs follows the promotion. It returns once each of the connections of one card has read its late input or has ended,
+// or done is closed. A prefix that one of them released earlier could move to a path that another has replaced.
+func FinishLateInputs(connections []*Continued, done <-chan struct{}) {
+	var complete []*rib.LateInput
+	for _, c := range connections {
+		if c.LateInput == nil {
+			continue
+		}
+		select {
+		case <-c.continuation.CaughtUp():
+			complete = append(complete, c.LateInput)
+		case <-c.continuation.Ended(): // The sweep or flush that follows finishes the input.
+		case <-done:
+			return
+		}
+	}
+	for _, input := range complete {
+		input.Finish()
 	}
 }

@@ -9,7 +9,7 @@ import (
 // LateInput belongs to a continued connection whose card has yet to deliver the input that the standby lacks.
 // The previous processor may have applied that input. Selection from the older paths would undo it, so each
 // prefix that it may have changed keeps the source that it has on the cards until Finish, or until that source is lost.
-// Like an unresolved entry, it keeps that source through a commit too.
+// Like an unresolved entry, it keeps that source through a commit that still accepts the path.
 type LateInput struct {
 	neighbor *Neighbor
 	stream   *Stream
@@ -117,6 +117,12 @@ func (w *worker) keepLateEntry(item *selectionItem, result *rowDecision, rowInde
 		return false
 	case !w.topology.isPortUp(entry.Port, t.family) || w.topology.getAdjRIBIn(source, t.family) == nil:
 		return false
+	case item.state.attributeID != 0 && t.isOutdated(item.id):
+		// The new export rules must not see attributes from the previous import rules.
+		if w.hasLostPath(*entry, rowIndex) {
+			return false
+		}
+		w.loader.requestRecord(item, &w.views[entry.Source], w.getCell(entry.Source, rowIndex))
 	}
 	result.excludedPort = entry.Port
 	result.backup = result.selectBest()
@@ -132,6 +138,12 @@ func (w *worker) keepLateEntry(item *selectionItem, result *rowDecision, rowInde
 		entry.Backup = route.NoPort
 	}
 	return true
+}
+
+func (t *table) isOutdated(id uint32) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.outdated.Has(id)
 }
 
 // hasInstalledPath reports whether the source of installed still has a path for id. An absent entry needs none.
