@@ -24,6 +24,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,7 +60,7 @@ type Node struct {
 	timer     *time.Timer // Nil until Run starts.
 	links     []*link     // Indexed by member. Nil without a connection.
 	view      View
-	waiters   map[*waiter]struct{}
+	waiters   []*waiter // A map would order them by address, which a simulation cannot replay.
 	health    consensus.Health
 	cpuSample cpuSample
 	// stalledAccessCount is the number of calls of accessDisk that are overdue.
@@ -81,7 +82,7 @@ type waiter struct {
 func NewNode(options Options) (*Node, error) {
 	node := &Node{
 		options: options, endpoint: options.Endpoint, logger: options.Logger,
-		links: make([]*link, options.Endpoint.MemberCount()), waiters: map[*waiter]struct{}{},
+		links:      make([]*link, options.Endpoint.MemberCount()),
 		starvation: make([]starvationClock, options.Endpoint.MemberCount()),
 	}
 	if node.logger == nil {
@@ -198,12 +199,13 @@ func (n *Node) advance() {
 	if id := actions.Fetch; !id.IsZero() {
 		n.tasks.Go(func() { n.fetchSnapshot(id) })
 	}
-	for waiter := range n.waiters {
-		if waiter.condition() {
-			close(waiter.satisfied)
-			delete(n.waiters, waiter)
+	n.waiters = slices.DeleteFunc(n.waiters, func(blocked *waiter) bool {
+		isSatisfied := blocked.condition()
+		if isSatisfied {
+			close(blocked.satisfied)
 		}
-	}
+		return isSatisfied
+	})
 }
 
 func (n *Node) publishView() {
@@ -242,7 +244,7 @@ func (n *Node) storeRecord(record consensus.Record) {
 // mutex after every event, so it may capture a consistent state.
 func (n *Node) waitUntil(ctx context.Context, condition func() bool) error {
 	blocked := &waiter{condition: condition, satisfied: make(chan struct{})}
-	n.update(func() { n.waiters[blocked] = struct{}{} })
+	n.update(func() { n.waiters = append(n.waiters, blocked) })
 	var err error
 	select {
 	case <-blocked.satisfied:
@@ -252,7 +254,9 @@ func (n *Node) waitUntil(ctx context.Context, condition func() bool) error {
 	case <-n.ctx.Done():
 		err = context.Cause(n.ctx)
 	}
-	n.update(func() { delete(n.waiters, blocked) })
+	n.update(func() {
+		n.waiters = slices.DeleteFunc(n.waiters, func(other *waiter) bool { return other == blocked })
+	})
 	return err
 }
 
