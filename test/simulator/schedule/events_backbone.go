@@ -134,6 +134,21 @@ func (n *neighbor) isOnCard(slot int) bool {
 	return n.socket != nil && n.socket.GetPeerHost() == fabric.CardMember(slot).String()
 }
 
+// mayLoseAnchor reports whether the neighbor's connection is on a faulty card, whose input the router drops after a move.
+func (n *neighbor) mayLoseAnchor() bool {
+	for slot, endTime := range n.cardFaultEnds {
+		if n.isLoopback() && n.isOnCard(slot) && n.getTime() < endTime {
+			return true
+		}
+	}
+	return false
+}
+
+// isRouterLoopback reports whether prefix is one of the router's own. A successor cannot know that it was never originated.
+func (s *schedule) isRouterLoopback(prefix netip.Prefix) bool {
+	return s.loopbackCount > 0 && prefix.IsSingleIP() && slices.Contains(routerLoopbacks[:], prefix.Addr())
+}
+
 // allowAnchorLoss permits the router to end the connection on the card in slot. Both ends must retain the routes.
 func (n *neighbor) allowAnchorLoss(slot int) {
 	if n.connection == nil || n.isOnCard(slot) || !n.isSettled(n.closeTime) || n.mayBeReset() {
@@ -160,6 +175,11 @@ func (c *cardMember) checkBackboneSample(status *linecard.VirtualStatus) {
 		return
 	}
 	c.resolutions[c.slot] = status.Resolutions
+	// quietTime follows a disturbance only at the next tick.
+	isQuiet := c.disturbanceCount == 0 && c.isSettled(max(c.areaChangeTime, c.quietTime))
+	if err := c.compareResolutions(c.slot); err != nil && isQuiet {
+		c.report("wrong-resolution", "%v", err)
+	}
 	if status.Position.Compare(c.anchorPosition) > 0 {
 		c.anchors, c.anchorPosition = status.Anchors, status.Position
 		c.replaceMovedConnections()
@@ -203,11 +223,6 @@ func (s *schedule) checkBackbone() {
 		return
 	}
 	s.floodLSPs()
-	for slot := range s.cards {
-		if err := s.compareResolutions(slot); err != nil && s.isSettled(max(s.areaChangeTime, s.quietTime)) {
-			s.report("wrong-resolution", "%v", err)
-		}
-	}
 	dead := slices.IndexFunc(s.cards[:], func(c *cardMember) bool { return c.isDead })
 	if dead < 0 || s.isTakeoverInProgress() || s.interferenceCount > 1 || s.deadCardTime == 0 {
 		s.deadCardTime = s.getTime()

@@ -33,7 +33,7 @@ func onConnectedNeighbor(run func(*neighbor) bool) func(*schedule) bool {
 
 // isHeard reports whether the card, and therefore the router, must learn how the neighbor ends the connection now.
 func (n *neighbor) isHeard() bool {
-	return (n.isConfirmed || n.changeTime <= n.detectedTime) && n.connection.IsPeerReading() && !n.mayBeReset()
+	return (n.isConfirmed || n.changeTime <= n.detectedTime) && n.connection.IsPeerReading() && !n.mayBeReset() && !n.mayLoseAnchor()
 }
 
 // restart closes the connection without a NOTIFICATION. The neighbor may lose its forwarding state.

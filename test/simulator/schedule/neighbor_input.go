@@ -3,6 +3,7 @@ package schedule
 import (
 	"encoding/binary"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -107,7 +108,7 @@ func (n *neighbor) receiveUpdate(message []byte) {
 		n.report("protocol", "neighbor %d cannot parse the UPDATE %x: %v", n.index, message, err)
 		return
 	}
-	for _, prefix := range n.decodePrefixes(update.Withdrawn) {
+	for _, prefix := range n.decodePrefixes(update.Withdrawn, true) {
 		n.receiveWithdrawal(prefix)
 	}
 	announced := model.Route{ExportTag: uint16(update.Attributes.MED)}
@@ -121,14 +122,14 @@ func (n *neighbor) receiveUpdate(message []byte) {
 			announced.ImportTag = value
 		}
 	}
-	for _, prefix := range n.decodePrefixes(update.Announced) {
+	for _, prefix := range n.decodePrefixes(update.Announced, false) {
 		n.trace("  neighbor %d receives %d: %+v", n.index, prefix, announced)
 		n.storeRoute(prefix, announced, "unexplained-route")
 		n.routes[prefix].wasReceived = true
 	}
 }
 
-func (n *neighbor) decodePrefixes(sections [2]bgp.Routes) (indexes []int) {
+func (n *neighbor) decodePrefixes(sections [2]bgp.Routes, isWithdrawal bool) (indexes []int) {
 	for _, section := range sections {
 		decoded, err := bgp.DecodePrefixes(nil, section.Family, section.NLRI)
 		if err != nil {
@@ -137,7 +138,7 @@ func (n *neighbor) decodePrefixes(sections [2]bgp.Routes) (indexes []int) {
 		for _, prefix := range decoded {
 			if index := findPrefixIndex(prefix); index >= 0 && n.settings.HasFamily(int(prefix.Family)) {
 				indexes = append(indexes, index)
-			} else {
+			} else if !isWithdrawal || n.epoch.Counter == 1 || !n.isRouterLoopback(netip.MustParsePrefix(prefix.String())) {
 				n.report("foreign-prefix", "neighbor %d is sent an UPDATE for %s, which no revision exports to it", n.index, prefix)
 			}
 		}
