@@ -41,6 +41,9 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 		n.closeAfterMove(relay)
 	} else {
 		stream.Stream, stream.previousID = replication.OpenStream(n.routes, negotiated), n.getConnectionID()
+		if hash := n.outdatedHash.Load(); hash != 0 && hash == negotiated.SettingsHash {
+			stream.Detach() // The tables may have the commit before the session does.
+		}
 	}
 	stream.importer = importguard.Importer{
 		Guard: n.active.guard, Source: n.source, Neighbor: n.address, Apply: stream.ImportWithFlag, BeforeSuspect: n.announceSuspect,

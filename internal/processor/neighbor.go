@@ -40,6 +40,8 @@ type neighbor struct {
 	// adoptedAllStale lists the families in which the neighbor was restarting then without
 	// stale marks, or has restarted since, so that all of its unresolved entries are stale.
 	adoptedAllStale route.FamilySet
+	// outdatedHash is 0, or the settings hash of the connections that the last commit resets.
+	outdatedHash atomic.Uint64
 	// hasAdoptedPaths lists the families whose paths the takeover has kept as stale ones.
 	hasAdoptedPaths route.FamilySet
 	// sweeps is nil, or is closed when the last goroutine of finishSweep ends.
@@ -161,6 +163,12 @@ func (n *neighbor) prepareCommit(previous, current *layout) (reconfigure func())
 	configured := current.config.FindNeighbor(n.address)
 	resetReason := config.GetResetReason(previous.config.Router, current.config.Router, n.address)
 	limitError := n.routes.CheckMaximumPrefixes(configured.MaximumPrefixes)
+	var outdatedHash uint64
+	if hash := previous.config.HashSessionSettings(previous.config.FindNeighbor(n.address)); resetReason != "" &&
+		hash != current.config.HashSessionSettings(configured) {
+		outdatedHash = hash
+	}
+	n.outdatedHash.Store(outdatedHash)
 	if (resetReason != "" || limitError != nil) && !current.equals(previous) { // The tables skip an equal layout.
 		n.routes.PrepareReset()
 	}

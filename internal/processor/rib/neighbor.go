@@ -102,6 +102,14 @@ func (n *Neighbor) PrepareReset() {
 	n.awaitsReset.Store(true)
 }
 
+// Detach ends the import and export of a new stream without an error. The caller must then reset the session.
+func (s *Stream) Detach() {
+	s.neighbor.mutex.Lock()
+	defer s.neighbor.mutex.Unlock()
+	s.neighbor.needsReset.Store(true)
+	s.detach()
+}
+
 // NeedsReset reports whether a commit or a limit has deleted routes of the latest session,
 // which must therefore end. Its paths are incomplete, whatever state the session reports.
 func (n *Neighbor) NeedsReset() bool { return n.needsReset.Load() }
