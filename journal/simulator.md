@@ -45,10 +45,10 @@ it applied the import policy to a path that the router had lost, and it expected
 | A neighbor was shown as protected while the standby was paused | Fixed |
 | A takeover, an export commit and another takeover lost a withdrawal for a continued session | Fixed in `8eb9b1e` |
 | [A neighbor that closed during a slow takeover got a late deadline](bug-deadline-after-slow-takeover.md) | Fixed |
-| A prefix that awaits the input of a late card keeps a withdrawn backup | In `known_bugs.go` |
-| A successor that was not ready, and lacks the earlier export rules, sends needless withdrawals on a continued connection | In `known_bugs.go` |
+| A prefix that awaits the input of a late card keeps a withdrawn backup | [Fixed](late-card-watermark.md) |
+| A successor that was not ready, and lacks the earlier export rules, sends needless withdrawals on a continued connection | [Fixed](what-a-neighbor-holds.md) |
 
-The model permits three more results, which do little harm. A neighbor that reconnects before the router has read its NOTIFICATION keeps its routes as stale ones.
+The model permits two more results, which do little harm. [Two others](how-a-connection-ended.md) are fixed.
 A route that arrives during the commit of a lower `maximum_prefixes` can be advertised for the milliseconds until the reset. A backup that is withdrawn in the last second
 before both processors die stays until the next deadline.
 
