@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,7 @@ type settings struct {
 	HasStaticRoutes bool
 	Neighbors       [64]neighborSettings
 	// UsesHeartbeatTimeout keeps a stopped processor active for the whole heartbeat timeout, as in a router that is not ready.
+	// It has no effect in a test with WithSilenceTimeout in its name.
 	UsesHeartbeatTimeout bool
 }
 
@@ -132,7 +134,7 @@ func (r *router) renderConfig(current settings) string {
 			"filtered":  []fields{{"match": fields{"prefix_list": "filtered"}, "action": "reject"}, {"action": "accept"}},
 		},
 	}
-	if current.UsesHeartbeatTimeout {
+	if current.UsesHeartbeatTimeout && !strings.Contains(r.t.Name(), "WithSilenceTimeout") {
 		config["bgp"].(fields)["silence_timeout"] = "1s"
 	}
 	for prefixIndex := range min(len(r.plans), 20000) {

@@ -102,3 +102,11 @@ func runInterruptedLimitReset(t *testing.T, maximumPrefixes int) {
 		t.Errorf("6 s after the switchover the feed has %d advertised routes and %d FIB entries, expected 400 each", routeCount, entryCount)
 	}
 }
+
+func TestSwitchbackAfterInterruptedResetWithSilenceTimeout(t *testing.T) {
+	TestSwitchbackAfterInterruptedReset(t)
+}
+
+func TestSwitchbackAfterInterruptedLimitResetWithSilenceTimeout(t *testing.T) {
+	TestSwitchbackAfterInterruptedLimitReset(t)
+}

@@ -42,3 +42,7 @@ func runHardReset(t *testing.T, isNonstop bool, injectFault func(*router)) {
 		t.Errorf("%v after the Hard Reset, card 2 has %d and the receiver %d routes of that neighbor, expected 0", delay, r.countFIBEntries(2, best), receiver.countRoutesFrom(best.index))
 	}
 }
+
+func TestHardResetWithoutProcessorWithSilenceTimeout(t *testing.T) {
+	TestHardResetWithoutProcessor(t)
+}

@@ -45,3 +45,7 @@ func runPauseDuringSweep(t *testing.T, delayAfterDeadline time.Duration) {
 		t.Errorf("a prefix with a valid alternative lost its probes for %v, expected at most 50 ms", found.duration)
 	}
 }
+
+func TestPauseDuringExpirySweepWithSilenceTimeout(t *testing.T) {
+	TestPauseDuringExpirySweep(t)
+}

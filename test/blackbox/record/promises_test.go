@@ -235,3 +235,7 @@ func TestConfirmationRace(t *testing.T) {
 	r.flushViolations("the confirmations")
 	t.Log(r.counters)
 }
+
+func TestTimeLimitsWithSilenceTimeout(t *testing.T) {
+	TestTimeLimits(t)
+}

@@ -23,3 +23,7 @@ func runRestartBeforeTakeover(t *testing.T, isStopped bool) {
 		r.signalMember(slot, syscall.SIGKILL)
 	})
 }
+
+func TestRestartBeforeTakeoverWithSilenceTimeout(t *testing.T) {
+	TestRestartBeforeTakeover(t)
+}

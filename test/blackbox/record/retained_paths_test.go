@@ -57,3 +57,11 @@ func TestRetainedPathsSurviveTakeoverDuringResend(t *testing.T) {
 		r.forceTakeover()
 	})
 }
+
+func TestRetainedPathsSurviveRepeatedTakeoversWithSilenceTimeout(t *testing.T) {
+	TestRetainedPathsSurviveRepeatedTakeovers(t)
+}
+
+func TestRetainedPathsSurviveTakeoverDuringResendWithSilenceTimeout(t *testing.T) {
+	TestRetainedPathsSurviveTakeoverDuringResend(t)
+}

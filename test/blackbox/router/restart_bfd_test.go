@@ -161,3 +161,11 @@ func TestSwitchoverKeepsTrialSession(t *testing.T) {
 func TestSwitchoverKeepsTrialSessionControl(t *testing.T) {
 	assertEqual(t, "the number of refused requests", runTrialScenario(t, 12*time.Second), 0)
 }
+
+func TestNeighborRestartDuringTakeoverWithSilenceTimeout(t *testing.T) {
+	TestNeighborRestartDuringTakeover(t)
+}
+
+func TestNeighborRestartDuringShortPauseWithSilenceTimeout(t *testing.T) {
+	TestNeighborRestartDuringShortPause(t)
+}

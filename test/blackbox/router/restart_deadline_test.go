@@ -178,3 +178,11 @@ func TestIPv6RoutesOutlastIPv4Transfer(t *testing.T) {
 func TestIPv6RoutesOutlastIPv4TransferControl(t *testing.T) {
 	runSequentialFamiliesScenario(t, speakerOptions{})
 }
+
+func TestDeadlineSparesResentRoutesAfterPauseWithSilenceTimeout(t *testing.T) {
+	TestDeadlineSparesResentRoutesAfterPause(t)
+}
+
+func TestDeadlineSparesResentRoutesAfterCrashWithSilenceTimeout(t *testing.T) {
+	TestDeadlineSparesResentRoutesAfterCrash(t)
+}

@@ -78,3 +78,7 @@ func checkCloseInTakeover(t *testing.T, closesConnections bool) {
 
 func TestCloseInTakeoverKeepsSuccessor(t *testing.T)        { checkCloseInTakeover(t, true) }
 func TestCloseInTakeoverKeepsSuccessorControl(t *testing.T) { checkCloseInTakeover(t, false) }
+
+func TestCloseInTakeoverKeepsSuccessorWithSilenceTimeout(t *testing.T) {
+	TestCloseInTakeoverKeepsSuccessor(t)
+}

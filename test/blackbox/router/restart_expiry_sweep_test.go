@@ -94,3 +94,7 @@ func TestRandomFaultNearDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestRandomFaultNearDeadlineWithSilenceTimeout(t *testing.T) {
+	TestRandomFaultNearDeadline(t)
+}

@@ -109,3 +109,7 @@ func TestRandomPauseNearLeaseTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestRandomPauseNearLeaseTimeoutWithSilenceTimeout(t *testing.T) {
+	TestRandomPauseNearLeaseTimeout(t)
+}

@@ -133,7 +133,12 @@ func (r *router) setNonstopRouting(isEnabled bool) {
 }
 
 // useHeartbeatTimeout keeps a stopped processor active for the whole heartbeat timeout, as in a router that is not ready.
-func (r *router) useHeartbeatTimeout() { r.config["bgp"].(fields)["silence_timeout"] = "1s" }
+// It has no effect in a test with WithSilenceTimeout in its name.
+func (r *router) useHeartbeatTimeout() {
+	if !strings.Contains(r.t.Name(), "WithSilenceTimeout") {
+		r.config["bgp"].(fields)["silence_timeout"] = "1s"
+	}
+}
 
 func (r *router) setCardCount(count int) {
 	r.cardCount, r.config["chassis"].(fields)["card_count"] = count, count
