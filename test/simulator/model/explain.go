@@ -14,6 +14,9 @@ type Cursor struct {
 	positions [MaxNeighborCount]int
 }
 
+// Rewind lets the unsettled paths of source return.
+func (c *Cursor) Rewind(source int) { c.positions[source] = 0 }
+
 // query asks whether an outcome of selection is possible.
 type query struct {
 	*Model
@@ -94,7 +97,7 @@ func (q *query) findLosers(config *Config, cursor Cursor, winner, rank int) (Cur
 	for index := range q.sources {
 		s := &q.sources[index]
 		h := &s.prefixes[q.prefix]
-		if index == winner || q.ignorable.Has(index) || max(s.doubtTime, h.absentUntil) > q.horizon {
+		if index == winner || q.ignorable.Has(index) || max(s.doubtTime, s.omissionTime, h.absentUntil) > q.horizon {
 			continue
 		}
 		position := cursor.positions[index]
@@ -128,7 +131,7 @@ func (q *query) rewindLateSources() {
 	}
 	for index := range q.sources {
 		if late.Has(index) && changed&^late != 0 {
-			q.cursor.positions[index] = 0
+			q.cursor.Rewind(index)
 		}
 	}
 }

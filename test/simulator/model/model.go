@@ -41,6 +41,8 @@ type source struct {
 	doubtTime, forgetTime Time
 	// lateTime is the last time at which the router selected without input that only the neighbor's card had.
 	lateTime Time
+	// omissionTime is the last time at which selection could omit its paths, although the session had to continue.
+	omissionTime Time
 }
 
 type revision struct {
@@ -195,6 +197,9 @@ func (m *Model) AllowFlush(index int) {
 
 // AllowEarlierPaths records that a successor lacks input of the neighbor that its predecessor has applied.
 func (m *Model) AllowEarlierPaths(index int) { m.sources[index].lateTime = m.getTime() }
+
+// AllowOmission is AllowFlush for a session that must not be reset.
+func (m *Model) AllowOmission(index int) { m.sources[index].omissionTime = m.getTime() }
 
 // MayFlush reports whether the effect of an AllowFlush can still appear.
 func (m *Model) MayFlush(index int) bool { return m.sources[index].doubtTime > m.settledTime }

@@ -76,15 +76,24 @@ func (s *schedule) crashBesideLateCard() bool {
 // A neighbor that reconnects may then be sent stale routes that only its own card had replaced.
 func (s *schedule) allowLatePaths(c *cardMember, isStandbyBehind bool, before status) {
 	for _, n := range s.neighbors {
-		if n.getCardSlot() == c.slot && isStandbyBehind {
+		if n.getCardSlot() == c.slot && isStandbyBehind && s.isExcluded("replaced-path-on-late-card") {
 			s.model.AllowEarlierPaths(n.index)
 			isProtected := before.isValid && before.neighbors[n.index].Protected
 			for prefix := 0; prefix < len(n.routes) && !isProtected; prefix++ {
-				n.routes[prefix].cursor = model.Cursor{}
+				s.rewindCardPaths(c, &n.routes[prefix].cursor)
 			}
 		}
-		if n.getCardSlot() == c.slot && s.model.HasUnsettledCommit() {
-			n.allowFlush()
+		if n.getCardSlot() == c.slot && s.model.HasUnsettledCommit() && s.isExcluded("late-card-in-commit") {
+			s.model.AllowOmission(n.index)
+		}
+	}
+}
+
+// rewindCardPaths lets the earlier paths of the neighbors on c return, but no other path and no revision.
+func (s *schedule) rewindCardPaths(c *cardMember, cursor *model.Cursor) {
+	for _, n := range s.neighbors {
+		if n.getCardSlot() == c.slot {
+			cursor.Rewind(n.index)
 		}
 	}
 }

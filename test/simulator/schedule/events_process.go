@@ -99,9 +99,14 @@ func (s *schedule) starveProcessor() bool {
 	duration := s.drawOutage()
 	s.repairAfter(duration, end)
 	// Nor does the watchdog see it, which would stop a processor that takes ProgressTimeout to leave its role.
-	epoch := s.epoch
+	wasActive := s.holder == p
+	hasLostRole := func() bool {
+		isActive := s.getActive() == p
+		wasActive = wasActive || isActive
+		return wasActive && !isActive
+	}
 	s.start(func() {
-		if s.waitUntil(duration, func() bool { return s.epoch != epoch || s.getActive() == nil }) {
+		if s.waitUntil(duration, hasLostRole) {
 			s.runAfter(redundancy.ProgressTimeout/2, end)
 		}
 	})
