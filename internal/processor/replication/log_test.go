@@ -402,6 +402,7 @@ func TestCopyWaitsOnlyForHiddenPathsAndForATransferAfterATakeover(t *testing.T) 
 		a.receive(bgp.AppendKeepalive(nil))
 		time.Sleep(transferPause)
 		check("after a pause of that transfer", 1)
+		a.log.sender.isNonstop = true
 		a.log.SetPathsHidden(true)
 		check("with hidden paths", 0)
 		a.log.SetPathsHidden(false)

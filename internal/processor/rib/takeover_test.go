@@ -132,8 +132,11 @@ func (s *takeoverSimulation) observeModel() {
 func (s *takeoverSimulation) observePrefixes(prefixes iter.Seq[route.Prefix]) {
 	for prefix := range prefixes {
 		_, best := s.selectRoute(prefix)
-		isSolePath := func(path modelPath) bool { return path.from.config.Source == s.soleSources[prefix] }
-		if s.soleSources[prefix] != route.NoSource && !slices.ContainsFunc(s.getSelectablePaths(prefix, route.NoPort), isSolePath) {
+		// The successor has every path of a session that it has continued.
+		isKnownPath := func(path modelPath) bool {
+			return path.from.config.Source == s.soleSources[prefix] || !s.hasRestarted[slices.Index(s.neighbors[:], path.from)]
+		}
+		if s.soleSources[prefix] != route.NoSource && !slices.ContainsFunc(s.getSelectablePaths(prefix, route.NoPort), isKnownPath) {
 			best = nil
 		}
 		for index, neighbor := range s.neighbors {
