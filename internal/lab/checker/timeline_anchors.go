@@ -20,7 +20,8 @@ func (t *timeline) mayUseCard(session *sessionHistory, fault record.Fault, match
 	// The fault of another card may have moved it since.
 	sinceStatus := interval{min(before.LastTime, fault.Start), getFaultPeriod(fault).end}
 	hasMoved := slices.ContainsFunc(t.record.Faults, func(other record.Fault) bool {
-		mayLoseCard := other.Kind == record.CardOutage || other.Kind == record.RouterOutage || other.Kind == record.Degradation
+		mayImpairCard := other.Kind == record.Degradation && other.Port == "" && (!other.IsConfined || other.ImpairedCards != 0)
+		mayLoseCard := other.Kind == record.CardOutage || other.Kind == record.RouterOutage || mayImpairCard
 		return other.Router == fault.Router && other != fault && mayLoseCard &&
 			interval{other.Start, other.Start.Add(MaxDetectionTime)}.intersects(sinceStatus)
 	})
