@@ -20,9 +20,10 @@ const (
 )
 
 // SetInputDelay sets how long the small messages of a burst may wait for more
-// input before they are relayed to the processor. It is 0 at first.
+// input before they are relayed to the processor. It is 0 at first. A delay of 0 also releases the
+// input that waits, so that a successor finds all of it in the log, and selects it in its first pass.
 func (r *Relay) SetInputDelay(delay time.Duration) {
-	r.inputClock.period.Store(int64(delay))
+	r.inputClock.setPeriod(delay)
 }
 
 // coalescer merges a series of small reads, each of which costs three system
@@ -74,13 +75,13 @@ func (c *coalescer) isBulkRead(byteCount int) bool {
 	return byteCount >= bulkReadSize
 }
 
-// readDelayed returns 0 and no error if undelayedReadCount intervals bring no input.
+// readDelayed returns 0 and no error if undelayedReadCount intervals bring no input, or the delay has become 0.
 func (c *coalescer) readDelayed(buffer []byte) (int, error) {
 	if !c.isDelaying {
 		c.isDelaying = true
 		setLowWaterMark(c.source, coalescingSize)
 	}
-	for range undelayedReadCount {
+	for count := 0; count < undelayedReadCount && c.clock.period.Load() > 0; count++ {
 		if !c.hasMoreInput {
 			c.clock.addWaiter(c.source)
 			_ = c.waitUntilReadable() // The read reports a failure of the socket.

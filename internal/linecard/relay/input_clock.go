@@ -21,6 +21,16 @@ type inputClock struct {
 	isRunning bool
 }
 
+// setPeriod with 0 ends the current waits at once.
+func (c *inputClock) setPeriod(period time.Duration) {
+	c.period.Store(int64(period))
+	if period == 0 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.endWaits()
+	}
+}
+
 // addWaiter lets the read deadline of source pass at the next tick.
 func (c *inputClock) addWaiter(source tcp.Conn) {
 	c.mutex.Lock()
@@ -59,10 +69,15 @@ func (c *inputClock) run(isTimeVirtual bool) {
 func (c *inputClock) wakeWaiters() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.isRunning = len(c.waiters) > 0
+	c.endWaits()
+	return c.isRunning
+}
+
+// endWaits requires mutex.
+func (c *inputClock) endWaits() {
 	for _, waiter := range c.waiters {
 		_ = waiter.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed socket, which ends the wait too.
 	}
-	c.isRunning = len(c.waiters) > 0
 	c.waiters = slices.Delete(c.waiters, 0, len(c.waiters))
-	return c.isRunning
 }
