@@ -61,3 +61,12 @@ Exit notices are local sockets. A report from the local supervisor was planned, 
 kernel has freed the memory, when the connections close anyway. The [beats](silent-failures.md) stop at once, and bound
 the detection. In the namespace test, with a small table, the router had no processor for 5 to 6 ms after SIGKILL, and for
 30 ms after a cut (two runs).
+
+## TLS on every connection
+
+Separate machines always use TLS, whose `Close` sends an alert. With a peer that is cut off and a full socket, that blocked for 5 s. The
+namespace tests did not show it. I, a model, found it by reading the cards' fencing code, and then reproduced it in a unit test. A fabric
+connection now closes only its socket (78296bdb).
+
+The namespace test of the processors' machines also passed twice with eight cards and 60,000 routes in churn. The cost of TLS with a full
+table was not measured, and no test has used separate kernels or clocks.
