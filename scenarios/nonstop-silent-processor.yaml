@@ -9,14 +9,16 @@ probes: {through: subject}
 steps:
   - {churn: 2000, target: subject}
   - {save: redundancy.epoch.counter, as: epoch, target: subject}
+  - &ready {expect: redundancy.silence_timeout_seconds == 0.03, target: subject, within: 5s}
   - {fault: pause, target: subject/active, for: 1200ms}
   - &recover {steps: [{sleep: 1200ms}, {wait: recovered}]}
   - &fast {expect: redundancy.switchovers.last.vacancy_seconds < 0.5, target: subject}
+  - *ready
   - {fault: cut-fabric, target: subject/active, for: 1200ms}
   - *recover
   - *fast
   - {expect: redundancy.epoch.counter == $epoch + 2, target: subject}
-  - {expect: redundancy.silence_timeout_seconds == 0.03, target: subject}
+  - *ready
 
   - {fault: pause, target: subject/active}
   - {expect: card.epoch.counter == $epoch + 3, target: subject/card-0, within: 1500ms}
