@@ -54,7 +54,7 @@ Neither mode has a long tail, so moving or repeating work would gain nothing.
 
 **Nonstop routing is a chain of steps, and each costs too much.** The cores are 30% idle because the election, the read-back, the continuation and the export each
 wait for the one before. But even perfect overlap would leave about 0.2 core-s, or 25 ms on 8 cores. To reach 15 ms, work must leave the takeover: the standby can
-build its sessions beforehand, the cards can send their last batches with the vote, and a card can copy one export to its neighbors. None of these has been tried.
+build its sessions beforehand, the cards can send their last batches with the vote, and a card can copy one export to its neighbors. [The next attempt](takeover-chain.md) shortened the chain, and found the CPU to be the limit.
 
 **Graceful restart is busy.** The processors compute for 16 core-s, against 2.8 for indexing and selecting. Comparing a resent route with its retained path before
 interning it and running the policy [has since saved about a seventh](cost-of-a-change.md#graceful-restart).
