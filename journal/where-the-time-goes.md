@@ -58,3 +58,5 @@ build its sessions beforehand, the cards can send their last batches with the vo
 
 **Graceful restart is busy.** The processors compute for 16 core-s, against 2.8 for indexing and selecting. Comparing a resent route with its retained path before
 interning it and running the policy [has since saved about a seventh](cost-of-a-change.md#graceful-restart).
+
+[The takeover's chain](takeover-chain.md) has the phases after that work, and [the cost of a change](cost-of-a-change.md) the steady state.
