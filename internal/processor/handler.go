@@ -53,6 +53,7 @@ func (n *neighbor) Establish(negotiated session.Negotiated, socket net.Conn) ses
 		entry.SettingsHash, entry.Swept = negotiated.SettingsHash, route.FamilySet{}
 	})
 	n.publishHoldDown(time.Time{})
+	n.lacksRestartBit.Store(relay.Status.LacksRestartBit)
 	n.active.takeover.lastEstablishedAt.Store(new(time.Now()))
 	n.mutex.Lock()
 	n.connectionID, n.stream, n.negotiated = relay.Status.ID, stream.Stream, negotiated

@@ -42,6 +42,8 @@ type neighbor struct {
 	adoptedAllStale route.FamilySet
 	// outdatedHash is 0, or the settings hash of the connections that the last commit resets.
 	outdatedHash atomic.Uint64
+	// lacksRestartBit is set if the OPEN of the last connection came from an earlier processor, and had no R bit.
+	lacksRestartBit atomic.Bool
 	// hasAdoptedPaths lists the families whose paths the takeover has kept as stale ones.
 	hasAdoptedPaths route.FamilySet
 	// sweeps is nil, or is closed when the last goroutine of finishSweep ends.

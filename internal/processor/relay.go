@@ -31,7 +31,8 @@ func (p *processor) acceptRelay(connection net.Conn, from fabric.Member) {
 		return
 	}
 	neighbor.waitForBFDFailures(neighbor.active.ctx, request.BFDFailureCount)
-	relay := cardlink.NewRelayConn(connection, p.endpoint, from, request, cardlink.RelayStatus{ID: request.ID})
+	status := cardlink.RelayStatus{ID: request.ID, LacksRestartBit: request.LacksRestartBit}
+	relay := cardlink.NewRelayConn(connection, p.endpoint, from, request, status)
 	neighbor.closeAfterMove(relay)
 	neighbor.peer.Accept(relay)
 }

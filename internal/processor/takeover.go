@@ -244,7 +244,7 @@ func (t *takeover) applyActions(family route.Family, actions recovery.Actions, n
 func exchangeQueries(family route.Family, actions recovery.Actions, observations []recovery.Observation, neighbors map[route.SourceID]*neighbor) {
 	for _, observation := range observations {
 		n := neighbors[observation.Source]
-		if actions.BlocksRestart(observation) && n.adopted.Up != (route.FamilySet{}) {
+		if actions.BlocksRestart(observation) && n.adopted.Up != (route.FamilySet{}) && !n.lacksRestartBit.Load() {
 			n.routes.AnswerQueries(family)
 		} else {
 			n.routes.IgnoreQueries(family)

@@ -90,6 +90,8 @@ type RelayRequest struct {
 	Notification []byte `json:",omitempty"`
 	// BFDFailureCount is that of RelayStatus, for a connection that a card offers.
 	BFDFailureCount uint64 `json:",omitempty"`
+	// LacksRestartBit is set if an earlier processor has sent the offered connection an OPEN without the R bit.
+	LacksRestartBit bool `json:",omitempty"`
 }
 
 // RelayAnswer accepts a RelayRequest unless Refusal is set.
@@ -117,6 +119,8 @@ type RelayStatus struct {
 	HasUnreadInput bool `json:",omitempty"`
 	// CloseAge answers RelayInspect. It is the time since the card read the end of the connection, or 0.
 	CloseAge time.Duration `json:",omitempty"`
+	// LacksRestartBit is that of the RelayRequest with which a card has offered the connection.
+	LacksRestartBit bool `json:"-"`
 	// Inspection is set in the answer to RelayInspect.
 	Inspection Inspection `json:",omitzero"`
 }

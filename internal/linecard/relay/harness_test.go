@@ -93,9 +93,16 @@ func (c *testCard) dialFromNeighbor(neighbor Neighbor) net.Conn {
 
 func (c *testCard) acceptOffer(epoch fabric.Epoch, neighbor Neighbor) net.Conn {
 	c.Helper()
+	return c.acceptRequest(cardlink.RelayRequest{Epoch: epoch, Neighbor: neighbor.Address})
+}
+
+// acceptRequest ignores expected.ID.
+func (c *testCard) acceptRequest(expected cardlink.RelayRequest) net.Conn {
+	c.Helper()
 	testutil.WaitUntil(c, "a processor gets the connection", func() bool { return len(c.offers) > 0 })
 	accepted := <-c.offers
-	if expected := (cardlink.RelayRequest{Epoch: epoch, Neighbor: neighbor.Address, ID: accepted.request.ID}); !reflect.DeepEqual(accepted.request, expected) {
+	expected.ID = accepted.request.ID
+	if !reflect.DeepEqual(accepted.request, expected) {
 		c.Fatalf("request is %+v, expected %+v", accepted.request, expected)
 	}
 	return c.adopt(accepted.Conn, nil)

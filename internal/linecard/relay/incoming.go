@@ -134,7 +134,10 @@ func (r *Relay) offerToProcessor(ctx context.Context, current *term, held *heldC
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
-	request := cardlink.RelayRequest{Epoch: current.epoch, Neighbor: held.neighbor.Address, ID: held.id, BFDFailureCount: r.getBFDFailureCount(held.neighbor.Address)}
+	request := cardlink.RelayRequest{
+		Epoch: current.epoch, Neighbor: held.neighbor.Address, ID: held.id, BFDFailureCount: r.getBFDFailureCount(held.neighbor.Address),
+		LacksRestartBit: held.opening.lacksRestartBit(), // Nothing changes the opening of a held connection.
+	}
 	processorSide, _, err := cardlink.SendRelayRequest(ctx, r.endpoint, current.epoch.Holder(), request)
 	return processorSide, err
 }

@@ -58,6 +58,15 @@ func (o *opening) filterOutput(messages []byte) (rest []byte, isConsistent bool)
 	return messages, true
 }
 
+// lacksRestartBit reports whether an OPEN without the R bit has been sent.
+func (o *opening) lacksRestartBit() bool {
+	if o.sentOpen == nil {
+		return false
+	}
+	open, err := bgp.ParseOpen(o.sentOpen)
+	return err == nil && !open.GracefulRestart.Restarted
+}
+
 // canStandFor reports whether the OPEN sent promises no more than the OPEN intended, and differs from it only in
 // the R and F bits. The former decides whose End-of-RIB comes first, and the router never waits for its receiver's.
 func canStandFor(sent, intended []byte) bool {

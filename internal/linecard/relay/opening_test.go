@@ -56,7 +56,8 @@ func TestSuccessorCompletesHandshake(t *testing.T) {
 			card.relay.SetEpoch(secondEpoch, true)
 			card.write(neighborEnd, "second")
 
-			successorEnd := card.acceptOffer(secondEpoch, card.neighbors[0])
+			request := cardlink.RelayRequest{Epoch: secondEpoch, Neighbor: card.neighbors[0].Address, LacksRestartBit: test.sentOpen != ""}
+			successorEnd := card.acceptRequest(request)
 			card.expectText(successorEnd, "firstsecond")
 			card.listenAsNeighbor(card.neighbors[0])
 			if _, err := card.requestDial(secondEpoch, card.neighbors[0]); err == nil {
@@ -81,7 +82,8 @@ func TestHandshakeEndsIfSuccessorContradictsOpen(t *testing.T) {
 			neighborEnd, _ := card.beginHandshake(usualOpen)
 			card.expectText(neighborEnd, usualOpen)
 			card.relay.SetEpoch(secondEpoch, true)
-			card.write(card.acceptOffer(secondEpoch, card.neighbors[0]), encodeOpen(edit)+string(bgp.AppendKeepalive(nil)))
+			request := cardlink.RelayRequest{Epoch: secondEpoch, Neighbor: card.neighbors[0].Address, LacksRestartBit: true}
+			card.write(card.acceptRequest(request), encodeOpen(edit)+string(bgp.AppendKeepalive(nil)))
 			card.expectClosed(neighborEnd)
 		})
 	}
