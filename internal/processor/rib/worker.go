@@ -335,7 +335,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	}
 	state.flags &= configuredFlags
 	state.entry.Flags = w.getEntryFlags(state.entry, installed, len(result.candidates))
-	item.isDisplaced = wasLoaded && state.entry.Source != installed.Source
+	item.isDisplaced = wasLoaded && state.entry.Source != installed.Source && !installed.IsIGPRoute() // No neighbor holds that.
 	if result.excludedPort != state.entry.Port {
 		result.excludedPort = state.entry.Port
 		result.backup = result.selectBest()
