@@ -35,9 +35,9 @@ const (
 var threeCPUFilePattern = regexp.MustCompile(`/(commits|operator|protocol)_[^/]*$`)
 
 // The tests of a file with one of these names bound the delay of probes, starve a CPU or saturate
-// their CPUs with an unindexed policy, so they share no CPUs.
+// their CPUs with an unindexed policy or with input that races a timer, so they share no CPUs.
 var exclusiveSourcePattern = regexp.MustCompile(
-	`\.maxGap|starveMember|startBusyLoop|"taskset"|newUnindexedRouter|startCostlyPolicyRouter`)
+	`\.maxGap|starveMember|startBusyLoop|"taskset"|newUnindexedRouter|startCostlyPolicyRouter|checkClearedReplays`)
 
 var testFunctionPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(\w+ \*testing\.T\)`)
 
