@@ -31,7 +31,8 @@ func (r *router) listThreads(t *testing.T, p process) map[int]unix.SchedAttr {
 
 // checkPriorities requires exactly one thread of each process to run above the slow
 // path, at a real-time priority if and only if this user may have one. A processor
-// also has two threads that only report its exit, without a real-time priority.
+// also has three such threads that answer liveness probes, and two that only report its
+// exit, without a real-time priority.
 func (r *router) checkPriorities(t *testing.T) {
 	isPermitted := exec.Command("chrt", "--fifo", "1", "true").Run() == nil
 	t.Logf("real-time priority is permitted: %t", isPermitted)
@@ -39,10 +40,13 @@ func (r *router) checkPriorities(t *testing.T) {
 		type counts struct{ fast, realTime int }
 		actual, expected := counts{}, counts{fast: 1}
 		if p < firstCard {
-			expected.fast += 2
+			expected.fast += 3
 		}
 		if isPermitted {
-			expected.realTime = 1
+			expected.realTime = expected.fast
+		}
+		if p < firstCard {
+			expected.fast += 2
 		}
 		for _, attributes := range r.listThreads(t, p) {
 			if attributes.Nice < slowPathNice {
