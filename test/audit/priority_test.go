@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const slowPathNice = 10
+const slowPathNice, maxResponderCount = 10, 3
 
 // listThreads returns the scheduling attributes of each thread of p by its ID.
 func (r *router) listThreads(t *testing.T, p process) map[int]unix.SchedAttr {
@@ -31,16 +31,18 @@ func (r *router) listThreads(t *testing.T, p process) map[int]unix.SchedAttr {
 
 // checkPriorities requires exactly one thread of each process to run above the slow
 // path, at a real-time priority if and only if this user may have one. A processor
-// also has three such threads that answer liveness probes, and two that only report its
-// exit, without a real-time priority.
+// has one more on each of up to three CPUs, which answer probes. It also has two
+// threads that only report its exit, without a real-time priority.
 func (r *router) checkPriorities(t *testing.T) {
 	isPermitted := exec.Command("chrt", "--fifo", "1", "true").Run() == nil
 	t.Logf("real-time priority is permitted: %t", isPermitted)
+	var cpus unix.CPUSet
+	requireNoError(t, unix.SchedGetaffinity(r.supervisor.Process.Pid, &cpus))
 	for p := range firstCard + cardCount {
 		type counts struct{ fast, realTime int }
 		actual, expected := counts{}, counts{fast: 1}
 		if p < firstCard {
-			expected.fast += 3
+			expected.fast += min(maxResponderCount, cpus.Count())
 		}
 		if isPermitted {
 			expected.realTime = expected.fast
