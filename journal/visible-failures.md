@@ -30,6 +30,12 @@ A model ran all of these with 8 neighbors and 12,000 prefixes, on a machine with
 | 60 | 0 | |
 | 400 | 6 | Four handshakes; an IS-IS handshake; probes that were 60 ms late, untraced |
 
+After the fixes below and `b75e964`, six runs of 167 faults at `4cb51b7` on an otherwise idle guest had **1 visible failure in 1,002**: a handshake that was repeated
+after 42 ms, untraced. Most stops and cuts took 0.9 s, because the short silence timeout needs a router that is `ready` and has had no recent needless takeover.
+
+**At 60 neighbors with 1M prefixes, none of six runs of 17 faults finished.** Five had reached fault 6 to 12 after 330 s. In the other, on a host that withheld CPU time,
+a neighbor still lacked a changed route 150 s after a kill. At that size a commit every 2 s may keep the router saturated, but that is a guess.
+
 ## Handshakes
 
 A takeover reset every connection whose handshake the router had not confirmed. That lasts as long as the neighbor takes to answer, and for a whole second after a silent failure.
