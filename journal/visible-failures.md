@@ -34,7 +34,9 @@ After the fixes below and `b75e964`, six runs of 167 faults at `4cb51b7` on an o
 after 42 ms, untraced. Most stops and cuts took 0.9 s, because the short silence timeout needs a router that is `ready` and has had no recent needless takeover.
 
 **At 60 neighbors with 1M prefixes, none of six runs of 17 faults finished.** Five had reached fault 6 to 12 after 330 s. In the other, on a host that withheld CPU time,
-a neighbor still lacked a changed route 150 s after a kill. At that size a commit every 2 s may keep the router saturated, but that is a guess.
+a neighbor still lacked a changed route 150 s after a kill. Four shorter runs showed 4 to 10 busy cores, and recoveries of 2 to 31 s after the first, so the
+router is overloaded and not blocked. That does not explain the 150 s. With 250,000 prefixes, 20 faults were invisible and took up to 2.6 s.
+Without disturbances, 18 kills at full size took 22 to 104 ms. One of those six runs lost a flow for 137 ms before its first kill, untraced.
 
 ## Handshakes
 
