@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -27,16 +26,11 @@ const (
 
 // ExecutableStatus names executables by their SHA-256 digests.
 type ExecutableStatus struct {
-	// Running is that of the answering process. The other fields belong to its machine.
-	Running string   `json:"running"`
-	Stored  []string `json:"stored"`
+	// Running and RunningVersion are those of the answering process. The other fields belong to its machine.
+	Running        string            `json:"running"`
+	RunningVersion ExecutableVersion `json:"running_version"`
+	Stored         []string          `json:"stored"`
 	release.Selection
-}
-
-// ExecutableVersion is what an executable says about itself.
-type ExecutableVersion struct {
-	Version        string `json:"version"`
-	FabricProtocol int    `json:"fabric_protocol"`
 }
 
 // ExecutableAction is a step that concerns one stored executable.
@@ -44,13 +38,24 @@ type ExecutableAction string
 
 // The actions.
 const (
-	// ActionSelect starts its trial.
-	ActionSelect ExecutableAction = "select"
-	// ActionRestart ends the process of the standby, whose replacement then runs it.
+	// ActionCheckState fails unless it can read the state that the machine has stored.
+	ActionCheckState ExecutableAction = "check-state"
+	// ActionRestart replaces a process with one that runs it. A standby exits, and a card hands over to its successor.
 	ActionRestart ExecutableAction = "restart"
 	// ActionFinish ends its trial, and makes the supervisor run it.
 	ActionFinish ExecutableAction = "finish"
 )
+
+// CardUpgrader is a CardBackend whose process can be replaced while it forwards.
+type CardUpgrader interface {
+	// HandOver passes the card to a process of the selected executable, and ends this one. After an error this one goes on.
+	HandOver(ctx context.Context) error
+}
+
+type selectRequest struct {
+	// Previous is the digest of the executable to which a crash during the trial returns the machine.
+	Previous string `json:"previous"`
+}
 
 // extendUploadTimeout applies to the gateway and to a process alike.
 func extendUploadTimeout(writer http.ResponseWriter, request *http.Request) {
@@ -69,7 +74,7 @@ func newReleaseStore(options ServerOptions) release.Store {
 func (s *server) addExecutableRoutes() {
 	handleQuery(s, "GET /v1/executables", func(*http.Request) (ExecutableStatus, error) {
 		running, err := release.GetOwnDigest()
-		return ExecutableStatus{Running: running, Stored: s.releases.List(), Selection: s.releases.GetSelection()}, err
+		return ExecutableStatus{running, GetOwnVersion(), s.releases.List(), s.releases.GetSelection()}, err
 	})
 	s.handleExecutable("PUT", "", func(request *http.Request, digest string) error {
 		return s.releases.Add(digest, request.Body, func(path string) error {
@@ -77,7 +82,16 @@ func (s *server) addExecutableRoutes() {
 			return err
 		})
 	})
-	s.handleExecutable("POST", "/"+ActionSelect, func(_ *http.Request, digest string) error { return s.releases.Select(digest) })
+	s.handleExecutable("POST", "/"+ActionCheckState, func(request *http.Request, digest string) error {
+		version, err := decodeVersion(s.releases.Run(request.Context(), digest, "", "version", "--json"))
+		if err != nil {
+			return err
+		}
+		return version.checkState(s.releases.RouterDirectory)
+	})
+	handleCommand(s, "POST "+executablesPath+"{digest}/select", func(request *http.Request, body selectRequest) (struct{}, error) {
+		return s.runUpgradeStep(request, func(_ *http.Request, digest string) error { return s.releases.Select(digest, body.Previous) })
+	})
 	s.handleExecutable("POST", "/"+ActionFinish, func(_ *http.Request, digest string) error {
 		return s.releases.Update(func(selection *release.Selection) error {
 			if selection.Digest != digest {
@@ -91,26 +105,31 @@ func (s *server) addExecutableRoutes() {
 
 func (s *server) handleExecutable(method string, suffix ExecutableAction, handle func(*http.Request, string) error) {
 	handleQuery(s, method+" "+executablesPath+"{digest}"+string(suffix), func(request *http.Request) (struct{}, error) {
-		s.logger.Info("upgrade step requested", "method", method, "path", request.URL.Path, "user", GetUser(request.Context()))
-		if err := handle(request, request.PathValue("digest")); err != nil {
-			return struct{}{}, convertError(err, ErrRefused)
-		}
-		return struct{}{}, nil
+		return s.runUpgradeStep(request, handle)
 	})
 }
 
-// decodeVersion takes the result of "nsfr version --json". It fails unless that executable can join this process.
-func decodeVersion(output []byte, err error) (version ExecutableVersion, _ error) {
-	switch {
-	case err != nil:
-		return version, fmt.Errorf("the executable does not run on the router: %w", err)
-	case json.Unmarshal(output, &version) != nil || version.Version == "":
-		return version, Errorf(ErrRefused, "the executable is not nsfr: it does not report its version")
-	case version.FabricProtocol != fabric.ProtocolVersion:
-		return version, fmt.Errorf("version %s speaks fabric protocol %d, and the router %d: that needs a restart of the whole router",
-			version.Version, version.FabricProtocol, fabric.ProtocolVersion)
+func (s *server) runUpgradeStep(request *http.Request, handle func(*http.Request, string) error) (struct{}, error) {
+	s.logger.Info("upgrade step requested", "method", request.Method, "path", request.URL.Path, "user", GetUser(request.Context()))
+	if err := handle(request, request.PathValue("digest")); err != nil {
+		return struct{}{}, convertError(err, ErrRefused)
 	}
-	return version, nil
+	return struct{}{}, nil
+}
+
+func (h cardHandler) addUpgradeRoutes(s *server) {
+	s.handleExecutable("POST", "/"+ActionRestart, func(request *http.Request, digest string) error {
+		upgrader, canHandOver := h.backend.(CardUpgrader)
+		switch running, _ := release.GetOwnDigest(); { // An unknown digest differs from every other.
+		case running == digest:
+			return nil
+		case s.releases.GetSelection().Digest != digest:
+			return fmt.Errorf("the executable %.12s is not selected", digest)
+		case !canHandOver:
+			return fmt.Errorf("%s cannot hand over to a successor", s.options.Member)
+		}
+		return upgrader.HandOver(request.Context())
+	})
 }
 
 func (h *processorHandler) addUpgradeRoutes(s *server) {
@@ -132,9 +151,10 @@ func (h *processorHandler) addUpgradeRoutes(s *server) {
 			return ExecutableVersion{}, err
 		}
 		version, err := decodeVersion(s.releases.Run(ctx, digest, "", "version", "--json"))
-		// The check applies the rules for a new config, which a committed one with warnings fails in any release.
-		if err == nil && len(h.listWarnings(committed.Text)) == 0 {
-			if _, err = s.releases.Run(ctx, digest, committed.Text, "config", "check", "/dev/stdin"); err != nil {
+		if err == nil && !committed.ConfirmDeadline.IsZero() {
+			err = fmt.Errorf("revision %d is unconfirmed, so the config may still change", committed.Revision.Revision)
+		} else if err == nil {
+			if err = h.checkConfigSupport(ctx, s.releases, digest, version, committed.Text); err != nil {
 				err = fmt.Errorf("version %s cannot run the committed config: %w", version.Version, err)
 			}
 		}
@@ -143,6 +163,22 @@ func (h *processorHandler) addUpgradeRoutes(s *server) {
 		}
 		return version, nil
 	})
+}
+
+func (h *processorHandler) checkConfigSupport(
+	ctx context.Context, releases release.Store, digest string, version ExecutableVersion, text string,
+) error {
+	h.parseMutex.Lock()
+	router, err := h.backend.ParseConfig(committedName, []byte(text))
+	h.parseMutex.Unlock()
+	if err == nil {
+		err = fabric.CheckSettings(router, version.Newest)
+	}
+	// The command applies the rules for a new config, which a committed one with warnings fails in any release.
+	if err == nil && router.CheckNew() == nil {
+		_, err = releases.Run(ctx, digest, text, "config", "check", "/dev/stdin")
+	}
+	return err
 }
 
 // GetExecutableStatus describes the executables of member and its machine.
@@ -159,6 +195,12 @@ func (c *Client) UploadExecutable(ctx context.Context, member fabric.Member, dig
 // CheckExecutable fails unless an executable that both processors have can run the committed config.
 func (c *Client) CheckExecutable(ctx context.Context, digest string) (ExecutableVersion, error) {
 	return decodeResponse[ExecutableVersion](c.sendToActive(ctx, executablesPath+digest+"/check", struct{}{}))
+}
+
+// SelectExecutable starts the trial of an executable on the machine of member. A crash during it selects previous.
+func (c *Client) SelectExecutable(ctx context.Context, member fabric.Member, digest, previous string) error {
+	_, err := decodeResponse[struct{}](c.send(ctx, member, executablesPath+digest+"/select", selectRequest{previous}))
+	return err
 }
 
 // UseExecutable takes one step of an upgrade at member.

@@ -46,6 +46,8 @@ type Redundancy struct {
 	// PeerRole is the role of the other processor.
 	PeerRole       Role   `json:"peer_role"`
 	ConfigRevision uint64 `json:"config_revision"`
+	// FabricProtocol is the newest protocol version that all processes speak.
+	FabricProtocol int `json:"fabric_protocol"`
 	// StandbySynchronized reports whether the standby can take over after a crash.
 	StandbySynchronized bool `json:"standby_synchronized"`
 	// Ready reports whether a switchover would be hitless, which only the active

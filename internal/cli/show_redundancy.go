@@ -34,6 +34,7 @@ func printRedundancy(output *textOutput, status api.Redundancy) {
 	}
 	output.printField("Epoch", status.Epoch.String())
 	output.printField("Config revision", fmt.Sprint(status.ConfigRevision))
+	output.printField("Fabric protocol", fmt.Sprint(status.FabricProtocol))
 	output.printField("Restore", status.Restore)
 	output.printField("Standby", chooseText(status.StandbySynchronized, "synchronized", "not synchronized"))
 	output.printField("Switchover", chooseText(status.Ready, "ready", "not ready: "+status.Reason))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -15,11 +16,11 @@ import (
 func newUpgradeCommand() *cobra.Command {
 	command := newExecutableCommand(&cobra.Command{
 		Use:   "upgrade FILE",
-		Short: "Replace the processors and the supervisor with another executable, without loss",
-		Long: "Replace the standby, switch over, and replace the other processor and the supervisor.\n" +
-			"The cards keep running their executable until they restart.",
+		Short: "Replace every process of the router with another executable, without loss",
+		Long: "Replace the standby, switch over, and replace the other processor, each card and the supervisor.\n" +
+			"The same command with the earlier executable goes back. After an interruption, repeat the command.",
 		Example: "  nsfr upgrade check ./nsfr\n  nsfr upgrade ./nsfr",
-	}, runUpgrade, "Upgraded the processors and the supervisor from %s to %s")
+	}, runUpgrade, "Upgraded the router from %s to %s")
 	check := &cobra.Command{Use: "check FILE", Short: "Check that the router could be upgraded to an executable now"}
 	command.AddCommand(newExecutableCommand(check, nil, "The router can be upgraded from %s to %s"))
 	return command
@@ -55,15 +56,15 @@ func newExecutableCommand(
 // runUpgrade returns the router to its previous executable after a failure.
 func runUpgrade(call invocation, executable upgrade.Executable, plan upgrade.Plan) error {
 	ctx, report := call.command.Context(), newProgressReporter(call.command)
-	err := upgrade.Run(ctx, call.client, executable.Digest, report)
+	err := upgrade.Run(ctx, call.client, executable.Digest, plan.Origin, report)
 	switch {
-	case err == nil:
-		return nil
+	case err == nil || errors.Is(err, upgrade.ErrSuperseded):
+		return err
 	case ctx.Err() != nil || plan.Origin == executable.Digest:
 		return fmt.Errorf("the upgrade is incomplete, and continues when the command is repeated: %w", err)
 	}
 	report("returning to the previous executable")
-	if undoError := upgrade.Run(ctx, call.client, plan.Origin, report); undoError != nil {
+	if undoError := upgrade.Run(ctx, call.client, plan.Origin, plan.Origin, report); undoError != nil {
 		return fmt.Errorf("the upgrade has failed: %w\nso has the return to the previous executable: %w", err, undoError)
 	}
 	return fmt.Errorf("the upgrade has failed, and the router runs its previous executable: %w", err)

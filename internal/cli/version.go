@@ -6,16 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"nsfr/internal/chassis/fabric"
-	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/api"
 	"nsfr/internal/platform/failpoint"
 )
 
 type versionReport struct {
-	Version        string `json:"version"`
-	GoVersion      string `json:"go_version"`
-	FabricProtocol int    `json:"fabric_protocol"`
-	Failpoints     bool   `json:"failpoints"`
+	api.ExecutableVersion
+	GoVersion  string `json:"go_version"`
+	Failpoints bool   `json:"failpoints"`
 }
 
 func newVersionCommand() *cobra.Command {
@@ -24,11 +22,12 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the versions of this binary and of its fabric protocol",
 		Args:  acceptArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			report := versionReport{buildinfo.GetVersion(), runtime.Version(), fabric.ProtocolVersion, failpoint.Available}
+			report := versionReport{api.GetOwnVersion(), runtime.Version(), failpoint.Available}
 			return printResult(command, report, func(output *textOutput, report versionReport) {
 				output.printField("Version", report.Version)
 				output.printField("Go", report.GoVersion)
-				output.printField("Fabric protocol", fmt.Sprint(report.FabricProtocol))
+				output.printField("Fabric protocol", fmt.Sprint(report.Versions))
+				output.printField("State format", fmt.Sprint(report.StateFormat))
 				if report.Failpoints {
 					output.printField("Failpoints", "included, so this binary is only for tests")
 				}

@@ -7,6 +7,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
 	"nsfr/internal/processor/session"
@@ -84,10 +85,29 @@ const minPreparedTextSize = 1 << 20
 
 func (p *processor) Commit(ctx context.Context, request api.PlannedCommit) (api.Revision, error) {
 	converted := convertCommit(request)
+	if err := p.checkProtocolVersion(converted.Text); err != nil {
+		return api.Revision{}, err
+	}
 	if len(converted.Text) >= minPreparedTextSize {
 		go p.prepareRevision(configstore.Config{Text: converted.Text})
 	}
 	return p.commit(ctx, converted)
+}
+
+// checkProtocolVersion refuses a config that a process of an earlier release could not run.
+func (p *processor) checkProtocolVersion(text []byte) error {
+	version := p.endpoint.GetCommonVersion()
+	if version == fabric.GetOwnVersions().Newest {
+		return nil
+	}
+	candidate, err := p.ParseConfig("candidate", text)
+	if err == nil {
+		err = fabric.CheckSettings(candidate, version)
+	}
+	if err != nil {
+		return api.Errorf(api.ErrRefused, "the upgrade of all processes must finish first: %v", err)
+	}
+	return nil
 }
 
 func convertCommit(request api.PlannedCommit) configstore.Request {

@@ -48,6 +48,7 @@ func (p *processor) describeRedundancy(status redundancy.Status) api.Redundancy 
 		status.SwitchoverError, status.NonstopRoutingReady = cmp.Or(status.SwitchoverError, errors.New("this processor is still starting")), false
 	}
 	result := api.Redundancy{
+		FabricProtocol:      p.endpoint.GetCommonVersion(),
 		ProcessorRole:       role,
 		PeerRole:            convertRole(status.Members[fabric.ProcessorMember(1-p.slot)].Role),
 		ConfigRevision:      status.ConfigRevision,

@@ -84,7 +84,7 @@ func TestEachProcessStartsWhateverTheLogFilesDo(t *testing.T) {
 	}
 }
 
-func TestOnlyAnExecutableWithTheSameProtocolReplacesTheKeptOne(t *testing.T) {
+func TestOnlyAnExecutableWithACommonProtocolReplacesTheKeptOne(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "nsfr")
 	child := newChild(Options{Executable: path, Logger: slog.New(slog.DiscardHandler)}, StartupFiles{}, fabric.CardMember(0))
@@ -94,6 +94,7 @@ func TestOnlyAnExecutableWithTheSameProtocolReplacesTheKeptOne(t *testing.T) {
 		{`{"fabric_protocol": 4, "version": "second"}`, "second"},
 		{"no report", "second"},
 		{"", "second"},
+		{`{"oldest_fabric_protocol": 4, "fabric_protocol": 5, "version": "third"}`, "third"},
 	} {
 		os.Remove(path)
 		if step.installed != "" {

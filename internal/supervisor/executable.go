@@ -9,11 +9,13 @@ import (
 	"os/exec"
 	"slices"
 	"time"
+
+	"nsfr/internal/chassis/fabric"
 )
 
 // A process that is respawned must be able to join the processes that still run. So each child keeps
 // the executable of its last process open, which preserves that file through an installation. It changes to the
-// installed one only if that speaks the same fabric protocol.
+// installed one only if the two have a fabric protocol version in common.
 
 // versionTimeout bounds the time that an executable may take to report its version.
 const versionTimeout = 10 * time.Second
@@ -21,8 +23,8 @@ const versionTimeout = 10 * time.Second
 // executable is an open executable file. It can be run after its path has been replaced or deleted.
 type executable struct {
 	file *os.File
-	// protocol is the fabric protocol that the file has reported, or 0.
-	protocol int
+	// versions is what the file has reported, or zero.
+	versions fabric.Versions
 }
 
 func openExecutable(path string) (*executable, error) {
@@ -58,10 +60,10 @@ func (e *executable) isSameFile(other *executable) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
-// readProtocol runs the executable, unless it has already reported its fabric protocol.
-func (e *executable) readProtocol() (int, error) {
-	if e.protocol != 0 {
-		return e.protocol, nil
+// readVersions runs the executable, unless it has already reported its protocol versions.
+func (e *executable) readVersions() (fabric.Versions, error) {
+	if e.versions.Newest != 0 {
+		return e.versions, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), versionTimeout)
 	defer cancel()
@@ -74,17 +76,13 @@ func (e *executable) readProtocol() (int, error) {
 	if err == nil {
 		err = command.Wait()
 	}
-	var report struct {
-		FabricProtocol int `json:"fabric_protocol"`
-	}
 	if err == nil {
-		err = json.Unmarshal(output.Bytes(), &report)
+		err = json.Unmarshal(output.Bytes(), &e.versions)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("read the version of %s: %w", e.file.Name(), err)
+		return e.versions, fmt.Errorf("read the version of %s: %w", e.file.Name(), err)
 	}
-	e.protocol = report.FabricProtocol
-	return e.protocol, nil
+	return e.versions, nil
 }
 
 // checkSuccessor returns an error unless a process of next can join those of e.
@@ -92,13 +90,15 @@ func (e *executable) checkSuccessor(next *executable) error {
 	if e.isSameFile(next) {
 		return nil
 	}
-	nextProtocol, err := next.readProtocol()
+	nextVersions, err := next.readVersions()
 	if err != nil {
 		return err
 	}
 	// If e itself cannot run, next is the only chance.
-	if protocol, err := e.readProtocol(); err == nil && protocol != nextProtocol {
-		return fmt.Errorf("%s speaks fabric protocol %d, and the router speaks %d", next.file.Name(), nextProtocol, protocol)
+	if versions, err := e.readVersions(); err == nil {
+		if _, err := versions.Negotiate(nextVersions); err != nil {
+			return fmt.Errorf("%s speaks fabric protocol %s, and the router speaks %s", next.file.Name(), nextVersions, versions)
+		}
 	}
 	return nil
 }

@@ -66,9 +66,9 @@ func replaceProcess(ctx context.Context, releases release.Store, digest string) 
 	return os.NewSyscallError("execve", syscall.Exec(path, os.Args, os.Environ()))
 }
 
-// revertUpgrade ends the trial of an executable after a crash of a processor. A SIGKILL from outside says nothing about it.
+// revertUpgrade ends the trial of an executable after a crash of a process. A SIGKILL from outside says nothing about it.
 func (c *child) revertUpgrade(report *crashreport.Report) {
-	if !c.member.IsProcessor() || report.Cause == crashreport.CauseSignal && strings.HasPrefix(report.Detail, "SIGKILL") {
+	if report.Cause == crashreport.CauseSignal && strings.HasPrefix(report.Detail, "SIGKILL") {
 		return
 	}
 	failure := fmt.Sprintf("%s has crashed during the upgrade: %s (%s)", report.Process, report.Cause, report.Detail)

@@ -27,8 +27,8 @@ func (u *Upgrade) Plan(ctx context.Context, router Target, origin string) (Plan,
 }
 
 // Apply implements Change.
-func (u *Upgrade) Apply(ctx context.Context, router Target, _ string) error {
-	return upgrade.Run(ctx, router.Client, u.Digest, func(string) {})
+func (u *Upgrade) Apply(ctx context.Context, router Target, origin string) error {
+	return upgrade.Run(ctx, router.Client, u.Digest, origin, func(string) {})
 }
 
 // Keep implements Change.
@@ -49,5 +49,5 @@ func (u *Upgrade) Undo(ctx context.Context, router Target, origin string) error 
 	case status.Running == origin && !slices.Contains(status.Stored, origin):
 		return nil // The upgrade has not begun.
 	}
-	return upgrade.Run(ctx, router.Client, origin, func(string) {})
+	return upgrade.Run(ctx, router.Client, origin, origin, func(string) {})
 }

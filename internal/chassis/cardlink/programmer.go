@@ -198,7 +198,7 @@ func (p *Programmer) appendRouteBatches(batches []RouteBatch) (sequence uint64) 
 		p.applyBatch(fib.Batch{Routes: batch.GetRoutes(), Annotations: batch.GetAnnotations()})
 		batch.setPosition(p.sequence, p.replica.GetStatus().Digest)
 		p.journal.append(batch, maxJournalSize)
-		p.broadcast(frame{frameRouteBatch, batch})
+		p.broadcast(p.newRouteFrame(batch))
 	}
 	p.trimJournal()
 	return p.sequence

@@ -138,7 +138,7 @@ func (s *serverStream) handleFrame(frameType fabric.FrameType, payload []byte) e
 	case (frameType == frameRouteBatch || frameType == frameDirectoryBatch) && s.synchronized:
 		return s.applyBatch(frameType, payload)
 	default:
-		return fmt.Errorf("unexpected frame type %d, synchronized is %t", frameType, s.synchronized)
+		return s.handleUnknownFrame(frameType, payload)
 	}
 }
 

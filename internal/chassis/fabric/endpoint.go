@@ -36,6 +36,9 @@ type Endpoint struct {
 	addresses []netip.AddrPort // Indexed by Member.
 	listener  net.Listener
 	dial      func(ctx context.Context, address netip.AddrPort) (net.Conn, error)
+	versions  Versions
+	// negotiatedVersions has the result of the latest handshake with each member, or 0.
+	negotiatedVersions [ProcessorCount + MaximumCardCount]atomic.Int32
 	// getStarvedTime is nil before SetStarvationClock.
 	getStarvedTime atomic.Pointer[func(Member) time.Duration]
 
@@ -65,6 +68,7 @@ func openEndpoint(chassis config.Chassis, self Member, credentials Credentials, 
 
 func listenAt(addresses []netip.AddrPort, self Member, credentials Credentials, usesTLS bool) (_ *Endpoint, err error) {
 	endpoint := &Endpoint{self: self, token: credentials.Token, addresses: addresses, handlers: map[Service]Handler{}, spares: map[spareKey]net.Conn{}}
+	endpoint.versions = GetOwnVersions()
 	dialer, listenConfig := &net.Dialer{Control: tcp.SelectForLoopback}, net.ListenConfig{Control: tcp.SelectForLoopback}
 	endpoint.dial = func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 		return tcp.Dial(ctx, dialer, netip.AddrPort{}, address)
@@ -155,7 +159,7 @@ func (e *Endpoint) Dial(ctx context.Context, to Member, service Service) (net.Co
 	connection, err := e.dial(ctx, e.GetAddress(to))
 	if err == nil {
 		stop := context.AfterFunc(ctx, func() { connection.Close() })
-		err = exchangeHello(connection, hello{Version: ProtocolVersion, From: e.self, To: to, Service: service}, e.token)
+		err = e.exchangeHello(connection, to, service)
 		if !stop() {
 			err = context.Cause(ctx)
 		}
@@ -187,9 +191,9 @@ func (e *Endpoint) serveConnection(connection net.Conn) {
 	timeout := wait.AfterRunning(handshakeTimeout, func() { connection.Close() })
 	handler, request, err := e.readHello(connection)
 	if err == nil {
-		err = answerHello(connection, request, e.token)
+		err = e.answerHello(connection, request)
 	} else {
-		err = errors.Join(err, WriteJSONFrame(connection, frameHelloReply, helloReply{Version: ProtocolVersion, Error: err.Error()}))
+		err = e.refuseHello(connection, err)
 	}
 	if !timeout.Stop() || err != nil {
 		connection.Close()

@@ -116,14 +116,48 @@ func TestRefusalNamesItsReason(t *testing.T) {
 	}
 }
 
-func TestVersionMismatchIsReported(t *testing.T) {
-	endpoint := listen(t, newChassis(), 0, newCredentials(t))
+// connectWithVersions performs a handshake from member from to listener, and returns the dialing endpoint.
+func connectWithVersions(listener *Endpoint, from Member, versions Versions) (*Endpoint, error) {
+	dialer := &Endpoint{self: from, token: listener.token, addresses: listener.addresses, versions: versions}
 	client, server := net.Pipe()
 	defer client.Close()
-	go endpoint.serveConnection(server)
-	err := exchangeHello(client, hello{Version: ProtocolVersion + 1, From: 1, Service: ServiceRelay}, endpoint.token)
-	if mismatch, matches := errors.AsType[*VersionError](err); !matches || mismatch.RemoteVersion != ProtocolVersion {
-		t.Errorf("hello of a newer version returned %v", err)
+	go listener.serveConnection(server)
+	err := dialer.exchangeHello(client, listener.self, ServiceRelay)
+	_, _ = io.ReadAll(client) // The listener closes the connection after its side of the handshake.
+	return dialer, err
+}
+
+func newUnconnectedEndpoint(versions Versions) *Endpoint {
+	return &Endpoint{versions: versions, addresses: make([]netip.AddrPort, 3), handlers: map[Service]Handler{ServiceRelay: writeSenderName}}
+}
+
+func TestVersionMismatchIsReported(t *testing.T) {
+	listener := newUnconnectedEndpoint(Versions{4, 5})
+	for _, versions := range []Versions{{6, 7}, {2, 3}, {Newest: 3}, {Newest: 6}} {
+		_, err := connectWithVersions(listener, 1, versions)
+		if mismatch, matches := errors.AsType[*VersionError](err); !matches || mismatch.Remote != listener.versions {
+			t.Errorf("hello of the versions %s returned %v", versions, err)
+		}
+	}
+}
+
+func TestCommonVersionFollowsTheLatestHandshakeOfEachMember(t *testing.T) {
+	listener := newUnconnectedEndpoint(Versions{4, 5})
+	for _, step := range []struct {
+		from               Member
+		versions           Versions
+		negotiated, common int
+	}{
+		{1, Versions{4, 5}, 5, 4}, // Member 2 is unknown.
+		{2, Versions{3, 4}, 4, 4},
+		{2, Versions{5, 6}, 5, 5},
+		{1, Versions{4, 4}, 4, 4},
+	} {
+		dialer, err := connectWithVersions(listener, step.from, step.versions)
+		negotiated, common := int(dialer.negotiatedVersions[0].Load()), listener.GetCommonVersion()
+		if err != nil || negotiated != step.negotiated || common != step.common {
+			t.Errorf("step %+v gives the version %d, the common version %d and the error %v", step, negotiated, common, err)
+		}
 	}
 }
 
@@ -143,7 +177,7 @@ func TestDialToUnresponsiveProcessEndsWithContext(t *testing.T) {
 
 func FuzzReadHello(f *testing.F) {
 	var seed bytes.Buffer
-	if err := WriteJSONFrame(&seed, frameHello, hello{Version: ProtocolVersion, From: 3, Service: ServiceRelay}); err != nil {
+	if err := WriteJSONFrame(&seed, frameHello, hello{offer: offer(GetOwnVersions()), From: 3, Service: ServiceRelay}); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(seed.Bytes())
@@ -165,7 +199,8 @@ func TestListenerWithoutTheTokenLearnsNothingAndIsRejected(t *testing.T) {
 	received := make(chan []byte, 1)
 	go func() {
 		defer close(received)
-		if connection, err := listener.Accept(); err == nil && WriteJSONFrame(connection, frameHelloReply, helloReply{Version: ProtocolVersion}) == nil {
+		reply := helloReply{offer: offer(GetOwnVersions())}
+		if connection, err := listener.Accept(); err == nil && WriteJSONFrame(connection, frameHelloReply, reply) == nil {
 			defer connection.Close()
 			content, _ := io.ReadAll(connection) // The content up to an error is what counts.
 			received <- content
@@ -183,11 +218,14 @@ func TestListenerWithoutTheTokenLearnsNothingAndIsRejected(t *testing.T) {
 
 func TestDialerWithoutTheTokenReachesNoHandler(t *testing.T) {
 	endpoint := listen(t, newChassis(), 0, newCredentials(t))
-	request := hello{Version: ProtocolVersion, From: 1, Service: ServiceRelay, Nonce: "nonce"}
+	request := hello{offer: offer(GetOwnVersions()), From: 1, Service: ServiceRelay, Nonce: "nonce"}
 	for name, getProof := range map[string]func(helloReply) []byte{
-		"another token":        func(reply helloReply) []byte { return request.computeProof("other", request.From, reply.Nonce) },
+		"another token":        func(reply helloReply) []byte { return request.computeProof("other", request.From, reply) },
 		"the listener's proof": func(reply helloReply) []byte { return reply.Proof },
-		"an earlier proof":     func(helloReply) []byte { return request.computeProof(endpoint.token, request.From, "earlier") },
+		"an earlier proof": func(reply helloReply) []byte {
+			reply.Nonce = "earlier"
+			return request.computeProof(endpoint.token, request.From, reply)
+		},
 	} {
 		client, server := net.Pipe()
 		go endpoint.serveConnection(server)

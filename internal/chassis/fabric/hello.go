@@ -9,10 +9,6 @@ import (
 	"io"
 )
 
-// ProtocolVersion is the version of every service on the fabric. Processes
-// with different versions refuse each other's connections.
-const ProtocolVersion = 4
-
 const (
 	frameProof      FrameType = 0xFD
 	frameHello      FrameType = 0xFE
@@ -50,24 +46,14 @@ const (
 	ServiceReplication Service = "replication"
 )
 
-// VersionError reports a process that speaks another ProtocolVersion.
-type VersionError struct {
-	RemoteVersion int
-}
-
-func (e *VersionError) Error() string {
-	return fmt.Sprintf("fabric protocol version mismatch: the remote process speaks version %d, this process speaks version %d",
-		e.RemoteVersion, ProtocolVersion)
-}
-
 // errWrongProof means that the other end does not hold this router's token.
 var errWrongProof = errors.New("the token does not match the credentials of this router")
 
 // The handshake is hello, helloReply and the dialer's proof. Neither end sends the
-// token. hello and helloReply keep their frame types and their version field in
+// token. hello and helloReply keep their frame types and their offer in
 // every protocol version, so that a mismatch is always reported as one.
 type hello struct {
-	Version int     `json:"version"`
+	offer
 	From    Member  `json:"from"`
 	To      Member  `json:"to"`
 	Service Service `json:"service"`
@@ -75,25 +61,29 @@ type hello struct {
 }
 
 type helloReply struct {
-	Version int    `json:"version"`
-	Error   string `json:"error,omitempty"`
-	Nonce   string `json:"nonce,omitempty"`
-	Proof   []byte `json:"proof,omitempty"`
+	offer
+	Error string `json:"error,omitempty"`
+	Nonce string `json:"nonce,omitempty"`
+	Proof []byte `json:"proof,omitempty"`
 }
 
-// computeProof covers both nonces, both members and the prover, so a proof is
+// offer is Versions with the keys of the handshake.
+type offer struct {
+	Oldest int `json:"oldest_version"`
+	Newest int `json:"version"`
+}
+
+// computeProof covers both nonces, both offers, both members and the prover, so a proof is
 // valid for one end of one connection.
-func (h *hello) computeProof(token string, prover Member, listenerNonce string) []byte {
+func (h *hello) computeProof(token string, prover Member, reply helloReply) []byte {
 	mac := hmac.New(sha256.New, []byte(token))
-	fmt.Fprintf(mac, "nsfr fabric %d %d %d %d %q %q %q", h.Version, prover, h.From, h.To, h.Service, h.Nonce, listenerNonce)
+	fmt.Fprintf(mac, "nsfr fabric %d %d %d %d %d %q %q %q", h.offer, reply.offer, prover, h.From, h.To, h.Service, h.Nonce, reply.Nonce)
 	return mac.Sum(nil)
 }
 
 // validate checks a hello that self received in a router of memberCount processes.
 func (h *hello) validate(self Member, memberCount int) error {
 	switch {
-	case h.Version != ProtocolVersion:
-		return &VersionError{RemoteVersion: h.Version}
 	case h.To != self:
 		return fmt.Errorf("a connection for %s reached %s", h.To, self)
 	case int(h.From) >= memberCount || h.From == self:
@@ -103,35 +93,50 @@ func (h *hello) validate(self Member, memberCount int) error {
 }
 
 // exchangeHello performs the dialing side of the handshake, in one round trip.
-func exchangeHello(connection io.ReadWriter, request hello, token string) error {
-	request.Nonce = rand.Text()
+func (e *Endpoint) exchangeHello(connection io.ReadWriter, to Member, service Service) error {
+	request := hello{offer: offer(e.versions), From: e.self, To: to, Service: service, Nonce: rand.Text()}
 	if err := WriteJSONFrame(connection, frameHello, request); err != nil {
 		return err
 	}
 	var reply helloReply
-	switch err := readBoundedJSONFrame(connection, frameHelloReply, &reply, maximumHelloSize); {
+	if err := readBoundedJSONFrame(connection, frameHelloReply, &reply, maximumHelloSize); err != nil {
+		return err
+	}
+	version, err := e.versions.Negotiate(Versions(reply.offer))
+	switch {
 	case err != nil:
 		return err
-	case reply.Version != request.Version:
-		return &VersionError{RemoteVersion: reply.Version}
 	case reply.Error != "":
 		return fmt.Errorf("refused: %s", reply.Error)
-	case !hmac.Equal(reply.Proof, request.computeProof(token, request.To, reply.Nonce)):
+	case !hmac.Equal(reply.Proof, request.computeProof(e.token, to, reply)):
 		return errWrongProof
 	}
-	return WriteFrame(connection, frameProof, request.computeProof(token, request.From, reply.Nonce))
+	e.negotiatedVersions[to].Store(int32(version))
+	return WriteFrame(connection, frameProof, request.computeProof(e.token, e.self, reply))
 }
 
 // answerHello performs the listening side of the handshake for a valid request.
-func answerHello(connection io.ReadWriter, request hello, token string) error {
-	nonce := rand.Text()
-	reply := helloReply{Version: ProtocolVersion, Nonce: nonce, Proof: request.computeProof(token, request.To, nonce)}
+func (e *Endpoint) answerHello(connection io.ReadWriter, request hello) error {
+	version, err := e.versions.Negotiate(Versions(request.offer))
+	if err != nil {
+		return e.refuseHello(connection, err)
+	}
+	reply := helloReply{offer: offer(e.versions), Nonce: rand.Text()}
+	reply.Proof = request.computeProof(e.token, request.To, reply)
 	if err := WriteJSONFrame(connection, frameHelloReply, reply); err != nil {
 		return err
 	}
 	frameType, proof, err := readBoundedFrame(connection, nil, maximumHelloSize)
-	if err == nil && (frameType != frameProof || !hmac.Equal(proof, request.computeProof(token, request.From, nonce))) {
+	if err != nil {
+		return err
+	} else if frameType != frameProof || !hmac.Equal(proof, request.computeProof(e.token, request.From, reply)) {
 		return errWrongProof
 	}
-	return err
+	e.negotiatedVersions[request.From].Store(int32(version))
+	return nil
+}
+
+// refuseHello sends reason to the dialing side, and returns it.
+func (e *Endpoint) refuseHello(connection io.Writer, reason error) error {
+	return errors.Join(reason, WriteJSONFrame(connection, frameHelloReply, helloReply{offer: offer(e.versions), Error: reason.Error()}))
 }

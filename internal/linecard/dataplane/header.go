@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/wire/route"
 )
 
@@ -19,9 +18,11 @@ import (
 //
 //	visited (8) | stack (8)
 const (
-	headerSize = 24
-	searchSize = 16
-	flagDetour = 0x80
+	// headerVersion changes only with the header. A card may send a later one once every card accepts it: see fabric.Versions.
+	headerVersion = 4
+	headerSize    = 24
+	searchSize    = 16
+	flagDetour    = 0x80
 )
 
 // authenticator shows that the sender of a datagram knows the router's token,
@@ -102,7 +103,7 @@ func (h header) encode(buffer *[headerSize]byte, key authenticator) {
 	}
 	binary.BigEndian.PutUint64(buffer[0:], key[0])
 	binary.BigEndian.PutUint64(buffer[8:], key[1])
-	buffer[16], buffer[17] = fabric.ProtocolVersion, h.hopCount
+	buffer[16], buffer[17] = headerVersion, h.hopCount
 	buffer[18], buffer[19] = sender, uint8(h.kind)
 	binary.BigEndian.PutUint16(buffer[20:], uint16(h.port))
 	binary.BigEndian.PutUint16(buffer[22:], uint16(h.backup))
@@ -122,5 +123,5 @@ func decodeHeader(datagram []byte, key authenticator) (header, bool) {
 		kind:     headerKind(datagram[19]),
 		port:     route.PortID(binary.BigEndian.Uint16(datagram[20:])),
 		backup:   route.PortID(binary.BigEndian.Uint16(datagram[22:])),
-	}, difference == 0 && datagram[16] == fabric.ProtocolVersion
+	}, difference == 0 && datagram[16] == headerVersion
 }

@@ -2,7 +2,7 @@
 //
 // The installed executable belongs to root and to the package manager, so an upgrade does not replace it. It
 // selects a stored one instead, for as long as that installed file stays: a later installation has precedence.
-// A selection is on trial until the upgrade finishes, and the supervisor reverts it if a processor crashes meanwhile.
+// A selection is on trial until the upgrade finishes, and the supervisor reverts it if a process crashes meanwhile.
 package release
 
 import (
@@ -158,7 +158,8 @@ func (s Store) Update(edit func(*Selection) error) error {
 }
 
 // Select starts the trial of a stored executable. It first stores the ones in use, so that they can be selected again.
-func (s Store) Select(digest string) error {
+// previous is the digest for Revert. If that file is not stored, the selection before the trial takes its place.
+func (s Store) Select(digest, previous string) error {
 	if !s.Has(digest) {
 		return fmt.Errorf("the router does not have the executable %.12s", digest)
 	}
@@ -168,7 +169,9 @@ func (s Store) Select(digest string) error {
 		}
 	}
 	return s.Update(func(selection *Selection) error {
-		if !selection.IsOnTrial {
+		if s.Has(previous) {
+			selection.Previous = previous
+		} else if !selection.IsOnTrial {
 			selection.Previous = selection.Digest
 		}
 		selection.Digest, selection.IsOnTrial, selection.Failure = digest, true, ""
@@ -177,8 +180,9 @@ func (s Store) Select(digest string) error {
 }
 
 // Revert ends a running trial, and selects the previous executable again. It reports whether there was one.
+// The return from a failed upgrade has no other previous executable, and goes on.
 func (s Store) Revert(failure string) (wasOnTrial bool, err error) {
-	if !s.GetSelection().IsOnTrial {
+	if selection := s.GetSelection(); !selection.IsOnTrial || selection.Previous == selection.Digest {
 		return false, nil
 	}
 	return true, s.Update(func(selection *Selection) error {

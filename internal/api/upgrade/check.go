@@ -1,0 +1,115 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"nsfr/internal/api"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/release"
+)
+
+// Executable is a local file that has passed release.CheckFormat.
+type Executable struct {
+	Path   string `json:"path"`
+	Digest string `json:"sha256"`
+}
+
+// Open checks the file at path, without running it.
+func Open(path string) (executable Executable, err error) {
+	if err := release.CheckFormat(path); err != nil {
+		return executable, err
+	}
+	digest, err := release.HashFile(path)
+	return Executable{Path: path, Digest: digest}, err
+}
+
+// Plan is the result of Check.
+type Plan struct {
+	// From and To are versions.
+	From string `json:"from"`
+	To   string `json:"to"`
+	// Origin is the digest of the executable that the upgrade replaces.
+	Origin string `json:"origin"`
+	// IsNeeded is false if the router already runs the executable.
+	IsNeeded bool `json:"is_needed"`
+}
+
+// Check copies executable to the router, which tries it. It fails unless an upgrade could start now, and changes no process.
+func Check(ctx context.Context, client *api.Client, executable Executable) (plan Plan, err error) {
+	redundancy, err := client.GetRedundancy(ctx)
+	if err != nil {
+		return plan, err
+	}
+	statuses, err := listStatuses(ctx, client, len(redundancy.Cards))
+	if err != nil {
+		return plan, err
+	}
+	active := statuses[redundancy.Epoch.Holder()]
+	origin := active
+	if index := findOutdated(statuses, executable.Digest); active.Running == executable.Digest && index >= 0 {
+		origin = statuses[index] // An earlier attempt has got as far as the switchover.
+	}
+	plan = Plan{From: origin.RunningVersion.Version, To: active.RunningVersion.Version, Origin: origin.Running}
+	plan.IsNeeded = plan.Origin != executable.Digest || slices.ContainsFunc(statuses, func(status api.ExecutableStatus) bool {
+		return status.IsOnTrial || status.AwaitsSupervisor || status.Digest != "" && status.Digest != executable.Digest
+	})
+	if !plan.IsNeeded {
+		return plan, nil
+	} else if err := checkReadiness(redundancy); err != nil {
+		return plan, err
+	}
+	for _, agent := range agents {
+		if err := upload(ctx, client, agent, executable); err != nil {
+			return plan, err
+		} else if err := client.UseExecutable(ctx, agent, executable.Digest, api.ActionCheckState); err != nil {
+			return plan, err
+		}
+	}
+	version, err := client.CheckExecutable(ctx, executable.Digest)
+	plan.To = version.Version
+	for index := 0; index < len(statuses) && err == nil; index++ {
+		err = version.CheckProtocol(fabric.Member(index).String(), statuses[index].RunningVersion.Versions)
+	}
+	return plan, err
+}
+
+func checkReadiness(redundancy api.Redundancy) error {
+	if !redundancy.Ready {
+		return fmt.Errorf("the router is not ready for a switchover: %s", redundancy.Reason)
+	}
+	return nil
+}
+
+func upload(ctx context.Context, client *api.Client, agent fabric.Member, executable Executable) error {
+	status, err := client.GetExecutableStatus(ctx, agent)
+	if err != nil || slices.Contains(status.Stored, executable.Digest) {
+		return err
+	}
+	file, err := os.Open(executable.Path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return client.UploadExecutable(ctx, agent, executable.Digest, file)
+}
+
+// listStatuses is indexed by fabric.Member. It also returns those of the processes that answer if one does not.
+func listStatuses(ctx context.Context, client *api.Client, cardCount int) (statuses []api.ExecutableStatus, err error) {
+	for member := range fabric.CardMember(cardCount) {
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		status, memberError := client.GetExecutableStatus(ctx, member)
+		cancel()
+		statuses, err = append(statuses, status), errors.Join(err, memberError)
+	}
+	return statuses, err
+}
+
+// findOutdated returns the index of the first process that does not run the executable with digest, or -1.
+func findOutdated(statuses []api.ExecutableStatus, digest string) int {
+	statuses = statuses[:fabric.ProcessorCount] // No card implements api.CardUpgrader yet.
+	return slices.IndexFunc(statuses, func(status api.ExecutableStatus) bool { return status.Running != digest })
+}
