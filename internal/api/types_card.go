@@ -35,6 +35,8 @@ type CardStatus struct {
 	// RequestedSocketBufferBytes the size that the card asks for.
 	SocketBufferBytes          int `json:"socket_buffer_bytes"`
 	RequestedSocketBufferBytes int `json:"requested_socket_buffer_bytes"`
+	// PinnedCPU is the only CPU on which the card forwards. It is absent while the forwarding thread may run on several.
+	PinnedCPU *int `json:"pinned_cpu,omitempty"`
 	// UnreachableCards lists the live cards that do not answer this card's packets,
 	// so that traffic to them takes a detour.
 	UnreachableCards []int `json:"unreachable_cards"`

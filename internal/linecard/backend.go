@@ -38,6 +38,9 @@ func (c *card) GetCardStatus() api.CardStatus {
 		BFDSessions:     []api.BFDSession{},
 		Deadlines:       listDeadlines(c.replica.GetDirectory()),
 	}
+	if cpu, isPinned := c.loop.GetPinnedCPU(); isPinned {
+		status.PinnedCPU = &cpu
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	status.Ready, status.Reason = c.availability.isInService(), c.availability.reason

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"nsfr/internal/lab/scenario"
 	"nsfr/test/blackbox/suite"
 	"nsfr/test/jobs"
 )
@@ -83,10 +84,17 @@ func (p *plan) addScenarios(cpuCount int, patterns ...string) {
 	}
 }
 
-var probeGapPattern = regexp.MustCompile(`longest probe gap [0-9.]+ ms`)
+var (
+	probeGapPattern = regexp.MustCompile(`longest probe gap [0-9.]+ ms`)
+	// stalledEndPattern does not match if another error follows, such as one of the lab's shutdown.
+	stalledEndPattern = regexp.MustCompile(regexp.QuoteMeta(scenario.ErrCardsStalled.Error()) + `\n.*1 of 1 scenarios failed: \S+\n$`)
+)
 
 // judgeScenario keeps the record in directory only after a failure.
 func judgeScenario(output []byte, exitError error, directory string) jobs.Verdict {
+	if exitError != nil && stalledEndPattern.Match(output) {
+		return jobs.Verdict{Outcome: jobs.Stalled, Remark: string(probeGapPattern.Find(output))}
+	}
 	if exitError != nil {
 		return jobs.Verdict{Outcome: jobs.Failed, Remark: exitError.Error()}
 	}

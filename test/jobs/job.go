@@ -36,6 +36,8 @@ const (
 	Skipped            Outcome = "skip"
 	FailedAsExpected   Outcome = "xfail"
 	PassedUnexpectedly Outcome = "xpass"
+	// Stalled means that probes were late only by the time in which the machine had stopped the CPUs of their cards.
+	Stalled Outcome = "stall"
 )
 
 // Verdict is a job's result. The report appends Remark to the job's line.

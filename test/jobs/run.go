@@ -23,8 +23,9 @@ type Runner struct {
 	// BeforeStart, if set, is called on a job's goroutine, and delays its start.
 	BeforeStart func()
 
-	counts      map[Outcome]int
-	failedNames []string
+	counts map[Outcome]int
+	// failures has the name of each failed job, with an excerpt of its output.
+	failures []string
 }
 
 type result struct {
@@ -117,8 +118,11 @@ func (r *Runner) report(finished result) {
 	line := fmt.Sprintf("%-5s %s (%.0f s) %s", verdict.Outcome, name, finished.cost.Duration.Seconds(), verdict.Remark)
 	fmt.Println(strings.TrimSpace(line))
 	if verdict.Outcome == Failed {
-		r.failedNames = append(r.failedNames, name)
+		r.failures = append(r.failures, name+getExcerpt(finished.output))
 		fmt.Printf("%s\n", finished.output[max(0, len(finished.output)-failureLogBytes):])
+	}
+	if verdict.Outcome == Stalled {
+		fmt.Println(strings.TrimPrefix(getExcerpt(finished.output), "\n"))
 	}
 	if verdict.Outcome == Failed || verdict.Outcome == FailedAsExpected || os.Getenv("NSFR_KEEP_LOGS") != "" {
 		path := filepath.Join(r.LogDirectory, strings.ReplaceAll(name, "/", "-")+".log")
@@ -135,8 +139,11 @@ func (r *Runner) Summarize() error {
 	if count := r.counts[FailedAsExpected]; count > 0 {
 		fmt.Printf("%d failed as expected\n", count)
 	}
-	if len(r.failedNames) > 0 {
-		return fmt.Errorf("these jobs failed, and their logs are in %s:\n%s", r.LogDirectory, strings.Join(r.failedNames, "\n"))
+	if count := r.counts[Stalled]; count > 0 {
+		fmt.Printf("%d had probes that were late only by measured stalls of the machine\n", count)
+	}
+	if len(r.failures) > 0 {
+		return fmt.Errorf("these jobs failed, and their logs are in %s:\n%s", r.LogDirectory, strings.Join(r.failures, "\n"))
 	}
 	if os.Getenv("NSFR_KEEP_LOGS") != "" {
 		fmt.Println("the logs are in", r.LogDirectory)

@@ -8,13 +8,9 @@ import (
 // visitCardStatuses calls visit with each status of a card and its predecessor,
 // which for the first is the zero status.
 func (c *checker) visitCardStatuses(visit func(router *routerHistory, previous, current *record.CardStatus)) {
-	type cardKey struct {
-		router string
-		slot   int
-	}
 	latest := map[cardKey]record.CardStatus{}
 	for _, current := range sortByTime(c.record.CardStatuses, func(status record.CardStatus) record.Time { return status.Start }) {
-		key := cardKey{current.Router, current.Slot}
+		key := cardKey{c.getRouter(current.Router).Router, current.Slot}
 		previous := latest[key]
 		// Concurrent requests can have been answered in either order.
 		if current.Start >= previous.End {

@@ -46,6 +46,8 @@ const (
 type checker struct {
 	*oracle
 	takeovers []Takeover
+	// omittedStalls is empty in Check.
+	omittedStalls cardStalls
 	// One counter for each verdict.
 	p1, p2, p3, p4, p5, bfd, forwarding, advertisements verdictCounter
 
@@ -64,12 +66,14 @@ type checker struct {
 }
 
 // Check judges a record. It fails only if the record is inconsistent.
-func Check(saved *record.Record) (*Result, error) {
+func Check(saved *record.Record) (*Result, error) { return check(saved, nil) }
+
+func check(saved *record.Record, omittedStalls cardStalls) (*Result, error) {
 	expected, err := newOracle(saved)
 	if err != nil {
 		return nil, fmt.Errorf("check record %q: %w", saved.Name, err)
 	}
-	c := &checker{oracle: expected, delays: newDelayIndex(saved), measurements: map[string]float64{}}
+	c := &checker{oracle: expected, omittedStalls: omittedStalls, delays: newDelayIndex(saved), measurements: map[string]float64{}}
 	for _, measurement := range saved.Measurements {
 		c.raiseMeasurement(measurement.Name, measurement.Value)
 	}

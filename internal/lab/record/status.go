@@ -81,6 +81,8 @@ type CardStatus struct {
 	NextHopChangeCount uint64 `json:"next_hop_change_count,omitempty"`
 	// LastTime is the start of the last request that had this answer. Records before version 4 lack it.
 	LastTime Time `json:"last_time,omitempty"`
+	// PinnedCPU is the only CPU on which the card forwards, or nil.
+	PinnedCPU *int `json:"pinned_cpu,omitempty"`
 }
 
 // Adjacency is the IS-IS state of a port.
@@ -221,7 +223,7 @@ func (r *Recorder) AddCardStatus(router *topology.Router, requestStart time.Time
 	status := CardStatus{
 		Router: router.Name, Slot: card.Slot, Granted: card.Epoch, RejectedCount: card.StaleEpochCount,
 		Position: fib.Position{Epoch: card.FIBEpoch}, BFDDownCounts: map[string]uint64{},
-		Adjacencies: map[string]Adjacency{}, NextHopChangeCount: card.NextHopChangeCount,
+		Adjacencies: map[string]Adjacency{}, NextHopChangeCount: card.NextHopChangeCount, PinnedCPU: card.PinnedCPU,
 	}
 	for _, adjacency := range card.ISISAdjacencies {
 		status.Adjacencies[adjacency.Port] = Adjacency{adjacency.State, adjacency.UpCount}

@@ -58,7 +58,21 @@ func (s *Scenario) Run(ctx context.Context, options runner.Options) (outcome Out
 	if outcome.Result, err = running.Check(); err != nil || stepErr != nil {
 		return outcome, errors.Join(stepErr, err)
 	}
-	return outcome, s.Expect.Check(outcome.Result, s.Topology.HasNonstopRouting())
+	if err = s.Expect.Check(outcome.Result, s.Topology.HasNonstopRouting()); err != nil && s.isExplainedByStalls(running, outcome.Result) {
+		err = errors.Join(err, ErrCardsStalled)
+	}
+	return outcome, err
+}
+
+// ErrCardsStalled is the last part of the error of a run that has failed only by stalls of the machine.
+var ErrCardsStalled = errors.New("every expectation holds without the time in which the machine stopped the CPUs of the late probes' cards")
+
+func (s *Scenario) isExplainedByStalls(running *runner.Lab, result *checker.Result) bool {
+	if result.Measurements[checker.MaxMachineStall] == 0 {
+		return false
+	}
+	result, err := checker.CheckWithoutCardStalls(running.Recorder.GetRecord())
+	return err == nil && s.Expect.Check(result, s.Topology.HasNonstopRouting()) == nil
 }
 
 func (s *Scenario) completeOptions(options *runner.Options) (err error) {

@@ -61,6 +61,8 @@ type Loop struct {
 	timer *timer
 	// isWakeRequested and isStopRequested are set before timer is fired.
 	isWakeRequested, isStopRequested atomic.Bool
+	// threadID is the kernel's ID of the thread of RunDetached. It is 0 until that thread has its priority.
+	threadID atomic.Int64
 
 	// The fields below belong to the thread that runs the loop.
 	deadline    monotonic.Time

@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -19,10 +18,8 @@ const timerSlack = 50 * time.Microsecond
 
 // thread is the state of a running loop.
 type thread struct {
-	loop    *Loop
-	handler Handler
-	// id is the kernel's thread ID. It is 0 until the thread has its priority.
-	id        atomic.Int64
+	loop      *Loop
+	handler   Handler
 	priority  *scheduling.ThreadPriority
 	budget    priorityBudget
 	moderator wakeupModerator
@@ -38,18 +35,28 @@ func (l *Loop) RunDetached(ctx context.Context, handler Handler, realTimeCPU int
 	t := &thread{loop: l, handler: handler, priority: scheduling.NewThreadPriority(realTimeCPU)}
 	var group sync.WaitGroup
 	group.Go(func() { runOnOwnThread(t) })
-	for t.id.Load() == 0 {
+	for l.threadID.Load() == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	onStart(int(t.id.Load()))
+	onStart(int(l.threadID.Load()))
 	group.Wait()
 	runtime.KeepAlive(t)
 	return nil
 }
 
+// GetPinnedCPU returns the CPU of the thread of RunDetached, if it may run on only one.
+func (l *Loop) GetPinnedCPU() (cpu int, isPinned bool) {
+	if threadID := int(l.threadID.Load()); threadID != 0 {
+		if cpus, err := scheduling.GetThreadAffinity(threadID); err == nil && len(cpus) == 1 {
+			return cpus[0], true
+		}
+	}
+	return 0, false
+}
+
 func (t *thread) run() {
 	t.setPriority(true)
-	t.id.Store(int64(unix.Gettid()))
+	t.loop.threadID.Store(int64(unix.Gettid()))
 	for !t.loop.isStopRequested.Load() {
 		eventCount := t.loop.waitForEvents()
 		start := monotonic.Now()

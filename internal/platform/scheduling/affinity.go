@@ -14,9 +14,12 @@ import (
 const callingThread = 0
 
 // GetAffinity returns the CPUs that the caller may run on, in ascending order.
-func GetAffinity() ([]int, error) {
+func GetAffinity() ([]int, error) { return GetThreadAffinity(callingThread) }
+
+// GetThreadAffinity is GetAffinity for any thread.
+func GetThreadAffinity(threadID int) ([]int, error) {
 	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(callingThread, &set); err != nil {
+	if err := unix.SchedGetaffinity(threadID, &set); err != nil {
 		return nil, fmt.Errorf("get CPU affinity: %w", err)
 	}
 	cpus := make([]int, 0, set.Count())
