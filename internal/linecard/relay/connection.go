@@ -114,12 +114,12 @@ func newConnection(neighbor Neighbor, neighborSide tcp.Conn) *connection {
 	return c
 }
 
-// startConnection relays c to the processor of owner, or holds it for the next one if owner has ended.
+// startConnection relays c to the processor of owner, or holds it for the next one if that is not live.
 func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Conn) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.forgetHeld(c)
-	if owner != r.term {
+	if owner.epoch != r.term.epoch || !r.term.isLive {
 		_ = processorSide.Close()
 		c.epoch = owner.epoch
 		r.holdAgain(c.newNextConnection())

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
 )
 
 // maxResetCount is above the number of connections that one session can have.
@@ -24,6 +25,9 @@ const maxResetCount = 16
 // different fabric connections, and a close waits behind unread input.
 type neighborHistory struct {
 	withdrawals withdrawalHistory
+	// dialCount is the number of running dials, which the processor of dialEpoch has requested. Relay.mutex guards both.
+	dialCount int
+	dialEpoch fabric.Epoch
 
 	mutex sync.Mutex
 	// established is the latest established connection, or nil after its end. mayRestart outlasts it.

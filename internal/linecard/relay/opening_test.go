@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/testutil"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -70,6 +73,30 @@ func TestSuccessorCompletesHandshake(t *testing.T) {
 			card.expectRelayed(neighborEnd, successorEnd)
 		})
 	}
+}
+
+// The neighbor's accept queue is full, so the dial lasts until the SYN is retransmitted.
+func TestSuccessorInheritsDialInProgress(t *testing.T) {
+	card := newTestCard(t)
+	neighbor := card.neighbors[0]
+	listening := card.listenAsNeighbor(neighbor)
+	raw, err := listening.(*listener).SyscallConn()
+	card.check(err)
+	card.check(raw.Control(func(descriptor uintptr) { card.check(unix.Listen(int(descriptor), 0)) }))
+	card.adopt(dialNeighbor(t.Context(), neighbor))
+	go func() { _, _ = card.requestDial(firstEpoch, neighbor) }()
+	testutil.WaitUntil(t, "the card dials", func() bool {
+		card.relay.mutex.Lock()
+		defer card.relay.mutex.Unlock()
+		return card.relay.getHistory(neighbor.Address).dialCount > 0
+	})
+
+	card.relay.SetEpoch(secondEpoch, true)
+	card.adopt(listening.Accept())
+	if _, err := card.requestDial(secondEpoch, neighbor); err == nil {
+		t.Fatal("the card began a second handshake")
+	}
+	card.expectRelayed(card.adopt(listening.Accept()), card.acceptOffer(secondEpoch, neighbor))
 }
 
 func TestHandshakeEndsIfSuccessorContradictsOpen(t *testing.T) {

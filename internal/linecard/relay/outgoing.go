@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/tcp"
 )
 
@@ -16,7 +17,8 @@ const dialTimeout = 5 * time.Second
 
 var errIncomingHeld = errors.New("the neighbor's own connection is being handed to the processor")
 
-// serveOpen dials the neighbor that the processor asks for.
+// serveOpen dials the neighbor that the processor asks for. The dial outlives that processor's epoch, because the neighbor
+// may already have accepted it. A successor's request waits for its result.
 func (r *Relay) serveOpen(processorSide net.Conn, request cardlink.RelayRequest) error {
 	var owner *term
 	var neighbor Neighbor
@@ -27,19 +29,18 @@ func (r *Relay) serveOpen(processorSide net.Conn, request cardlink.RelayRequest)
 		}
 		owner, history = r.term, r.getHistory(request.Neighbor)
 		neighbor, isDone = r.neighbors[request.Neighbor]
-		return isGranted && isDone && r.endEarlierConnections(request.Neighbor), nil
+		isDone = isGranted && isDone && r.endEarlierConnections(request.Neighbor) && history.beginDial(owner.epoch)
+		return isDone, nil
 	})
 	if err != nil {
 		return err
 	}
+	defer r.endDial(history)
 	// The neighbor would take a late SYN for a restart, and close the established connection.
 	ctx, mayDial := history.getDialContext()
 	if !mayDial {
 		return errors.New("the neighbor has an established connection")
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(owner.ctx, cancel)()
 	neighborSide, err := dialNeighbor(ctx, neighbor)
 	if err != nil {
 		return err
@@ -49,6 +50,22 @@ func (r *Relay) serveOpen(processorSide net.Conn, request cardlink.RelayRequest)
 	_ = cardlink.AnswerRelayRequest(processorSide, cardlink.RelayStatus{ID: c.id, BFDFailureCount: r.getBFDFailureCount(neighbor.Address)}, nil)
 	r.startConnection(owner, c, processorSide)
 	return nil
+}
+
+// beginDial counts a dial of epoch, and reports false while one of an earlier epoch runs. It requires Relay.mutex.
+func (h *neighborHistory) beginDial(epoch fabric.Epoch) bool {
+	if h.dialCount > 0 && h.dialEpoch != epoch {
+		return false
+	}
+	h.dialEpoch, h.dialCount = epoch, h.dialCount+1
+	return true
+}
+
+func (r *Relay) endDial(history *neighborHistory) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	history.dialCount--
+	r.announceChange()
 }
 
 // endEarlierConnections resets the neighbor's connections that no processor has
