@@ -249,7 +249,11 @@ func (d *deployedRun) injectFault(ctx context.Context, kind faultKind) error {
 	}
 	seconds := recoveredAt.Sub(faultAt).Seconds()
 	d.result.addRun(Figures{{"recovery_seconds", seconds}, {string(kind) + "_recovery_seconds", seconds}})
-	return repair()
+	// An earlier return counts as a stall and raises the silence timeout for the rest of the run, so only the second half has those.
+	if kind != killFault && 2*len(d.faultTimes) <= len(d.faults) {
+		err = wait.Sleep(ctx, time.Until(faultAt.Add(minPauseDuration)))
+	}
+	return errors.Join(err, repair())
 }
 
 // failProcessor returns the function that ends the fault.
