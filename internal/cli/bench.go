@@ -34,9 +34,13 @@ func addChurnFlag(command *cobra.Command, changesPerSecond *int) {
 	command.Flags().IntVar(changesPerSecond, "churn", 20_000, "route changes per second, from all neighbors together")
 }
 
+func addRPKIFlag(command *cobra.Command, recordCount *int) {
+	command.Flags().IntVar(recordCount, "rpki-records", 0, "number of RPKI records with which the router validates every route")
+}
+
 func newBenchSwitchoverCommand() *cobra.Command {
 	var failures bench.SwitchoverOptions
-	var changesPerSecond int
+	var changesPerSecond, rpkiRecordCount int
 	var signal, daemon, daemonBinary string
 	var deployment deploymentFlags
 	var command *cobra.Command
@@ -46,7 +50,7 @@ func newBenchSwitchoverCommand() *cobra.Command {
 			if name != "kill" && name != "stop" {
 				return nil, fmt.Errorf("--signal %q is neither kill nor stop", signal)
 			}
-			options.ChangesPerSecond, failures.Pause = changesPerSecond, name == "stop"
+			options.ChangesPerSecond, options.RPKIRecordCount, failures.Pause = changesPerSecond, rpkiRecordCount, name == "stop"
 			if daemon = strings.ToLower(daemon); daemon != bench.OwnDaemon {
 				return bench.RunDaemonRestart(ctx, options, failures, daemon, daemonBinary)
 			}
@@ -65,18 +69,23 @@ func newBenchSwitchoverCommand() *cobra.Command {
 	flags.StringVar(&failures.ProfilePath, "cpu-profile", "", "`file` for a CPU profile of the last takeover")
 	flags.StringVar(&daemon, "daemon", bench.OwnDaemon, "daemon to measure: nsfr, bird, frr or gobgp")
 	flags.StringVar(&daemonBinary, "daemon-binary", "", "executable `file` of the daemon (default: this one, or Debian's)")
+	addRPKIFlag(command, &rpkiRecordCount)
 	deployment.addTo(command)
+	for _, name := range []string{"manage", "daemon", "deployed"} {
+		command.MarkFlagsMutuallyExclusive("rpki-records", name)
+	}
 	return command
 }
 
 func newBenchChurnCommand() *cobra.Command {
 	var duration time.Duration
-	var changesPerSecond int
+	var changesPerSecond, rpkiRecordCount int
 	command := newBenchmarkCommand("churn", "Measure the latency from an UPDATE to all FIBs, and memory, under sustained churn",
 		func(ctx context.Context, options bench.Options) (*bench.Result, error) {
-			options.ChangesPerSecond = changesPerSecond
+			options.ChangesPerSecond, options.RPKIRecordCount = changesPerSecond, rpkiRecordCount
 			return bench.RunChurn(ctx, options, duration)
 		})
+	addRPKIFlag(command, &rpkiRecordCount)
 	addChurnFlag(command, &changesPerSecond)
 	command.Flags().DurationVar(&duration, "duration", 20*time.Second, "duration of the churn")
 	return command

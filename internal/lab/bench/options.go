@@ -46,6 +46,8 @@ type Options struct {
 	DisableNonstopRouting bool `json:"nonstop_routing_disabled"`
 	// BMPStation, if valid, is sent the pre-policy and the post-policy routes.
 	BMPStation netip.AddrPort `json:"bmp_station,omitzero"`
+	// RPKIRecordCount, unless 0, is about the number of RPKI records with which the router validates every route.
+	RPKIRecordCount int `json:"minimum_rpki_record_count,omitzero"`
 	// Workload.Seed also determines churn and probes.
 	Workload workload.Spec  `json:"workload"`
 	Style    workload.Style `json:"feed_style"`
@@ -85,6 +87,10 @@ func (o *Options) validate() error {
 		return fmt.Errorf("churn %d is negative", o.ChangesPerSecond)
 	case o.FlowCount < 0:
 		return fmt.Errorf("flow count %d is negative", o.FlowCount)
+	case o.RPKIRecordCount < 0:
+		return fmt.Errorf("RPKI record count %d is negative", o.RPKIRecordCount)
+	case o.RPKIRecordCount > 0 && (o.Policy == NoPolicy || o.Workload.RIBFile != "" || o.Workload.UpdateFile != ""):
+		return fmt.Errorf("RPKI records need generated attributes, and a policy other than %q", NoPolicy)
 	case o.RouterCoreCount < 1:
 		return fmt.Errorf("router core count %d is below 1", o.RouterCoreCount)
 	case o.Timeout <= 0:

@@ -97,6 +97,13 @@ func (r *Result) finish(directory string, failure error) (*Result, error) {
 
 func (t *testbed) measureAndCheck(ctx context.Context, measure func(context.Context, *testbed) error) (err error) {
 	flowCount, lastUpdateAt := t.options.FlowCount, getSpeakerTotals(t.router.Speakers).lastUpdateAt
+	if t.options.RPKIRecordCount > 0 {
+		cacheContext, stopCache := context.WithCancel(ctx)
+		defer stopCache()
+		if err := t.startOriginValidation(cacheContext); err != nil {
+			return err
+		}
+	}
 	if err := t.StartProbes(ctx, runner.Probes{FlowCount: flowCount, Interval: probeInterval, SinglesPerSecond: singlesPerFlow * flowCount}); err != nil {
 		return err
 	}
