@@ -218,6 +218,8 @@ func (c *connection) query() (*response, error) {
 	query := rtr.PDU{Version: c.protocolVersion, Type: rtr.ResetQuery}
 	if received.isIncremental {
 		query.Type, query.SessionID, query.Serial = rtr.SerialQuery, c.held.SessionID, c.held.Serial
+	} else {
+		received.changes = make([]change, 0, len(c.service.GetTable().tree.GetEntries()))
 	}
 	c.notice = nil
 	if err := errors.Join(c.socket.SetDeadline(time.Now().Add(responseTimeout)), rtr.Write(c.socket, query)); err != nil {

@@ -94,7 +94,7 @@ func (s *Service) loadFile() *snapshot {
 	data, err := os.ReadFile(s.path)
 	var loaded *snapshot
 	if err == nil {
-		loaded, err = decodeSnapshot(data, time.Now(), true)
+		loaded, err = decodeSnapshot(data, time.Now(), true, new(Table))
 	}
 	if err == nil {
 		return loaded.removeExpired(time.Now())
@@ -183,7 +183,10 @@ func (s *Service) receiveSnapshots(ctx context.Context, connection net.Conn, onR
 		if frameType != frameSnapshot {
 			return fmt.Errorf("frame has type %d, expected %d", frameType, frameSnapshot)
 		}
-		if err := s.update(ctx, func(*snapshot) (*snapshot, error) { return decodeSnapshot(data, time.Now(), false) }); err != nil {
+		decode := func(current *snapshot) (*snapshot, error) {
+			return decodeSnapshot(data, time.Now(), false, current.table)
+		}
+		if err := s.update(ctx, decode); err != nil {
 			return err
 		}
 		onReceived()

@@ -56,8 +56,8 @@ func (s *snapshot) shiftTimes(from, to time.Time) [config.MaximumCacheCount]Vers
 }
 
 // decodeSnapshot takes the age of stored data from the wall clock. Data from the
-// other processor is new, whatever the clock of its machine shows.
-func decodeSnapshot(data []byte, now time.Time, isStored bool) (*snapshot, error) {
+// other processor is new, whatever the clock of its machine shows. The result has the table known if that has the same records.
+func decodeSnapshot(data []byte, now time.Time, isStored bool, known *Table) (*snapshot, error) {
 	end := len(data) - crc32.Size
 	if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.BigEndian.Uint32(data[end:]) {
 		return nil, fmt.Errorf("the checksum of its %d bytes is wrong", len(data))
@@ -71,21 +71,44 @@ func decodeSnapshot(data []byte, now time.Time, isStored bool) (*snapshot, error
 		return nil, fmt.Errorf("it has format version %d and %d records, expected version %d",
 			header.FormatVersion, header.RecordCount, formatVersion)
 	}
-	records := make([]Record, header.RecordCount)
-	for index := range records {
-		if len(body) == 0 || body[0] >= route.FamilyCount || len(body) < recordSizes[body[0]] {
-			return nil, errors.New("a record is truncated")
-		}
-		size := recordSizes[body[0]]
-		records[index], body = decodeRecord(body[:size]), body[size:]
+	table, err := decodeTable(body, header.RecordCount, known)
+	if err != nil {
+		return nil, err
 	}
-	decoded := &snapshot{table: newSortedTable(records), slots: header.Slots}
+	decoded := &snapshot{table: table, slots: header.Slots}
 	writeTime := now
 	if isStored {
 		writeTime = now.Add(-max(now.Sub(header.Time), 0))
 	}
 	decoded.slots = decoded.shiftTimes(header.Time, writeTime)
 	return decoded, nil
+}
+
+// decodeTable allocates nothing if body has the records of known, as it usually has after a takeover or a refresh.
+func decodeTable(body []byte, recordCount int, known *Table) (*Table, error) {
+	knownRecords := known.tree.GetEntries()
+	var records []Record // It stays nil while each record equals that of known.
+	if recordCount != len(knownRecords) {
+		records = make([]Record, 0, recordCount)
+	}
+	for index := range recordCount {
+		if len(body) == 0 || body[0] >= route.FamilyCount || len(body) < recordSizes[body[0]] {
+			return nil, errors.New("a record is truncated")
+		}
+		size := recordSizes[body[0]]
+		record := decodeRecord(body[:size])
+		body = body[size:]
+		if records == nil && record != knownRecords[index] {
+			records = append(make([]Record, 0, recordCount), knownRecords[:index]...)
+		}
+		if records != nil {
+			records = append(records, record)
+		}
+	}
+	if records == nil {
+		return known, nil
+	}
+	return newSortedTable(records), nil
 }
 
 func decodeRecord(data []byte) Record {

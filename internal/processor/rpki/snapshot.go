@@ -116,7 +116,9 @@ func (s *snapshot) applyResponse(received *response, caches []netip.AddrPort) (*
 	if count := len(records); count > maxRecordCount {
 		return nil, rtr.Errorf(rtr.InternalError, "the caches would have %d records, but the limit is %d", count, maxRecordCount)
 	}
-	next.table = newSortedTable(records)
+	if !slices.Equal(records, next.table.tree.GetEntries()) {
+		next.table = newSortedTable(records)
+	}
 	return &next, nil
 }
 
