@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 
 	"nsfr/internal/config"
@@ -129,11 +130,19 @@ func (h *processorHandler) parseCandidate(
 	if text, err = config.RestoreSecrets(name, text, committed); err != nil {
 		return nil, nil, err
 	}
-	if candidate, err = h.backend.ParseConfig(name, text); err != nil {
+	var sizeCheck sync.WaitGroup
+	var isSizeSafe bool
+	sizeCheck.Go(func() { isSizeSafe = config.IsRedactedSizeSafe(text) })
+	candidate, err = h.backend.ParseConfig(name, text)
+	sizeCheck.Wait()
+	if err != nil {
 		return nil, nil, err
 	}
 	if err := candidate.CheckNew(); err != nil {
 		return nil, nil, err
+	}
+	if isSizeSafe {
+		return text, candidate, nil
 	}
 	return text, candidate, config.CheckRedactedSize(name, text)
 }

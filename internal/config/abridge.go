@@ -214,6 +214,12 @@ func (a *abridgedText) expandRange(single PrefixList) PrefixList {
 // expandText replaces the markers in a text that the YAML library has written.
 func (a *abridgedText) expandText(text []byte) (expanded []byte) {
 	const indexSize, markerEndSize = len("0000:0000"), len(`0000:0000/128"`)
+	const typicalItemSize = len("\n    - 198.51.100.0/24 le 24")
+	size := len(text)
+	for _, run := range a.runs {
+		size += typicalItemSize * len(run.ranges)
+	}
+	expanded = make([]byte, 0, size)
 	for {
 		before, after, isFound := bytes.Cut(text, a.stemText)
 		expanded = append(expanded, before...)

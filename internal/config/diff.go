@@ -160,6 +160,10 @@ func compareLists[List ~[]Range, Range comparable](d *differ, field path, before
 
 // subtractRanges needs memory only for list, which is usually far shorter than excluded.
 func subtractRanges[List ~[]Range, Range comparable](list, excluded List) List {
+	const maxScannedCount = 4 // Comparing an entry costs less than hashing it.
+	if len(list) <= maxScannedCount {
+		return slices.DeleteFunc(slices.Clone(list), func(entry Range) bool { return slices.Contains(excluded, entry) })
+	}
 	isKept := make(map[Range]bool, len(list))
 	for _, entry := range list {
 		isKept[entry] = true

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	fastjson "github.com/segmentio/encoding/json"
 	"go.yaml.in/yaml/v4"
@@ -185,7 +186,10 @@ func decodeListFile[Item any](text []byte, items *[]Item, command string) error 
 		return fmt.Errorf("has %d lists, but the output of %s has one", len(lists), command)
 	}
 	for _, list := range lists {
-		*items = append(*items, list...)
+		if len(*items) > 0 {
+			list = append(*items, list...)
+		}
+		*items = list
 	}
 	return nil
 }
@@ -203,6 +207,7 @@ func (l *fileList) addRanges(text []byte) error {
 	if err := decodeListFile(text, &entries, "bgpq4 -j"); err != nil {
 		return err
 	}
+	l.ranges = slices.Grow(l.ranges, len(entries))
 	for index, entry := range entries {
 		prefix, err := netip.ParsePrefix(entry.Prefix)
 		minLength, maxLength := max(entry.MinLength, prefix.Bits()), entry.MaxLength

@@ -43,24 +43,27 @@ func redactText(text []byte, hasKey bool) ([]byte, error) {
 	return document.Rewrite()
 }
 
+// maxRedactedSize leaves room for the passwords that RestoreSecrets inserts.
+const maxRedactedSize = yamlfile.MaximumSize - 1<<20
+
+// IsRedactedSizeSafe reports whether a bound shows that CheckRedactedSize accepts text. It builds no syntax tree of the prefix ranges.
+func IsRedactedSizeSafe(text []byte) bool {
+	// safeSize stays below maxRedactedSize with every byte escaped and every entry indented.
+	const safeSize = 4 << 20
+	if len(text) <= safeSize {
+		return true
+	}
+	a := abridgeText(text)
+	return a != nil && len(a.text)*(maxRedactedSize/safeSize+1)+a.getMaxRunSize() <= maxRedactedSize
+}
+
 // CheckRedactedSize returns an error if the result of Redact, whose layout can be longer than
 // that of text, would be too large to commit. Errors call the file name.
 func CheckRedactedSize(name string, text []byte) error {
-	const (
-		// maxSize leaves room for the passwords that RestoreSecrets inserts.
-		maxSize = yamlfile.MaximumSize - 1<<20
-		// safeSize stays below maxSize with every byte escaped and every entry indented.
-		safeSize = 4 << 20
-	)
-	if len(text) <= safeSize {
-		return nil
-	}
-	if a := abridgeText(text); a != nil && len(a.text)*(maxSize/safeSize+1)+a.getMaxRunSize() <= maxSize {
-		return nil
-	}
 	redacted, err := Redact(text)
-	if err == nil && len(redacted) > maxSize {
-		return fmt.Errorf("%s: the config has %d bytes as `config show` prints it, the limit is %d MiB", name, len(redacted), maxSize>>20)
+	if err == nil && len(redacted) > maxRedactedSize {
+		return fmt.Errorf("%s: the config has %d bytes as `config show` prints it, the limit is %d MiB",
+			name, len(redacted), maxRedactedSize>>20)
 	}
 	return err
 }

@@ -55,11 +55,14 @@ func ReadFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaximumSize+1))
-	if err != nil {
+	var text bytes.Buffer
+	if status, err := file.Stat(); err == nil {
+		text.Grow(int(min(status.Size(), MaximumSize)) + bytes.MinRead)
+	}
+	if _, err := text.ReadFrom(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), MaximumSize+1)); err != nil {
 		return nil, err
 	}
-	return text, checkSize(path, text)
+	return text.Bytes(), checkSize(path, text.Bytes())
 }
 
 func checkSize(name string, text []byte) error {

@@ -43,11 +43,9 @@ func NewPrefixList(ranges config.PrefixList) *PrefixList {
 
 func newPrefixList(ranges config.PrefixList, fingerprint Fingerprint) *PrefixList {
 	type lengthRange struct{ minLength, maxLength uint8 }
-	sorted := make([]prefixtree.Entry[lengthRange], len(ranges))
-	for index, listed := range ranges {
-		sorted[index].Prefix, sorted[index].Value = route.PrefixFrom(listed.Prefix), lengthRange{listed.MinLength, listed.MaxLength}
-	}
-	slices.SortFunc(sorted, func(a, b prefixtree.Entry[lengthRange]) int { return a.Prefix.Compare(b.Prefix) })
+	sorted := prefixtree.CollectSorted(ranges, func(listed *config.PrefixRange) prefixtree.Entry[lengthRange] {
+		return prefixtree.Entry[lengthRange]{Prefix: route.PrefixFrom(listed.Prefix), Value: lengthRange{listed.MinLength, listed.MaxLength}}
+	})
 	entries := make([]prefixtree.Entry[lengthSet], 0, len(ranges))
 	for index, listed := range sorted {
 		if index == 0 || listed.Prefix != sorted[index-1].Prefix {

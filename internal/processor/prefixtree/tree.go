@@ -8,6 +8,7 @@ package prefixtree
 import (
 	"iter"
 	"math/bits"
+	"slices"
 	"sort"
 
 	"nsfr/internal/wire/route"
@@ -33,8 +34,36 @@ type Tree[Value any] struct {
 // maxBucketBits keeps bucketStarts in the cache.
 const maxBucketBits = 16
 
-func (t *Tree[Value]) getBucket(prefix route.Prefix) int {
-	return int(prefix.Family)<<t.bucketBits | int(prefix.High>>(64-t.bucketBits))
+func chooseBucketBits(entryCount int) int { return min(bits.Len(uint(entryCount)), maxBucketBits) }
+
+func getBucket(prefix route.Prefix, bucketBits int) int {
+	return int(prefix.Family)<<bucketBits | int(prefix.High>>(64-bucketBits))
+}
+
+// CollectSorted returns the entry of each item, in the order that New needs. It compares only entries of one bucket.
+func CollectSorted[Item, Value any](items []Item, getEntry func(*Item) Entry[Value]) []Entry[Value] {
+	bucketBits := chooseBucketBits(len(items))
+	// Each position moves from the start of its bucket to the end.
+	positions := make([]int32, route.FamilyCount<<bucketBits+1)
+	for index := range items {
+		positions[getBucket(getEntry(&items[index]).Prefix, bucketBits)+1]++
+	}
+	for bucket := range len(positions) - 1 {
+		positions[bucket+1] += positions[bucket]
+	}
+	entries := make([]Entry[Value], len(items))
+	for index := range items {
+		entry := getEntry(&items[index])
+		position := &positions[getBucket(entry.Prefix, bucketBits)]
+		entries[*position] = entry
+		*position++
+	}
+	start := int32(0)
+	for _, end := range positions {
+		slices.SortFunc(entries[start:end], func(a, b Entry[Value]) int { return a.Prefix.Compare(b.Prefix) })
+		start = end
+	}
+	return entries
 }
 
 // Covers reports whether inner is outer or one of its subnets.
@@ -50,11 +79,11 @@ func Covers(outer, inner route.Prefix) bool {
 
 // New takes ownership of entries, which are in the order of route.Prefix.Compare.
 func New[Value any](entries []Entry[Value]) Tree[Value] {
-	t := Tree[Value]{entries: entries, parents: make([]int32, len(entries)), bucketBits: min(bits.Len(uint(len(entries))), maxBucketBits)}
+	t := Tree[Value]{entries: entries, parents: make([]int32, len(entries)), bucketBits: chooseBucketBits(len(entries))}
 	t.bucketStarts = make([]int32, route.FamilyCount<<t.bucketBits+1)
 	for index := range entries {
 		t.parents[index] = t.findCoveringAncestor(int32(index-1), entries[index].Prefix)
-		t.bucketStarts[t.getBucket(entries[index].Prefix)+1]++
+		t.bucketStarts[getBucket(entries[index].Prefix, t.bucketBits)+1]++
 	}
 	for bucket := range len(t.bucketStarts) - 1 {
 		t.bucketStarts[bucket+1] += t.bucketStarts[bucket]
@@ -89,7 +118,7 @@ func (t *Tree[Value]) findLastCovering(prefix route.Prefix) int32 {
 	if len(t.entries) == 0 {
 		return -1
 	}
-	bucket := t.getBucket(prefix)
+	bucket := getBucket(prefix, t.bucketBits)
 	start, end := int(t.bucketStarts[bucket]), int(t.bucketStarts[bucket+1])
 	count := sort.Search(end-start, func(offset int) bool { return t.entries[start+offset].Prefix.Compare(prefix) > 0 })
 	return t.findCoveringAncestor(int32(start+count-1), prefix)

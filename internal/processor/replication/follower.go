@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	fastjson "github.com/segmentio/encoding/json"
+
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
@@ -157,7 +159,7 @@ func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, p
 	switch frameType {
 	case frameLayout:
 		var layout Layout
-		if err := json.Unmarshal(payload, &layout); err != nil {
+		if err := fastjson.Unmarshal(payload, &layout); err != nil {
 			return fmt.Errorf("decode layout: %w", err)
 		}
 		return f.Tables.ApplyLayout(layout)
