@@ -3,6 +3,7 @@
 package backbone
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -35,9 +36,11 @@ func waitForCLIOutput(router *testbed.Router, command string, expected ...string
 	waitForOutput(router.T, func() (string, error) { return router.RunCLI(strings.Fields(command)...) }, expected...)
 }
 
-// rpkiCache is a stayrtr on the loopback of the router's namespace. It reads only its local file.
+// rpkiCache is a stayrtr. It reads only its local file.
 type rpkiCache struct {
 	*testbed.Namespace
+	// host defaults to the loopback address.
+	host                  string
 	port, protocolVersion int
 	kill                  func()
 }
@@ -56,7 +59,8 @@ func (c *rpkiCache) getRecordsPath() string { return c.GetPath(fmt.Sprintf("reco
 func (c *rpkiCache) start(records ...string) {
 	c.setRecords(records...)
 	c.kill = c.Start(fmt.Sprintf("stayrtr-%d.log", c.port), "stayrtr", "-cache", c.getRecordsPath(), "-checktime=false", "-refresh", "1",
-		"-metrics.addr", "", "-bind", fmt.Sprint("127.0.0.1:", c.port), "-protocol", fmt.Sprint(c.protocolVersion))
+		"-metrics.addr", "", "-bind", fmt.Sprint(cmp.Or(c.host, "127.0.0.1"), ":", c.port),
+		"-protocol", fmt.Sprint(c.protocolVersion))
 }
 
 // waitForRPKIState waits until the only path of prefix has state, and is rejected if and only if that is "invalid".

@@ -102,3 +102,25 @@ interfaces:
 neighbors:
 %[6]s%[7]s`, r.Name, r.number, cardCount, r.API, &interfaces, &neighbors, &routes)
 }
+
+// Plan describes the routers of the demo to a caller that builds the network itself.
+type Plan struct {
+	// Configs is keyed by the router's name. Edge router N has its host on the device "lan".
+	Configs map[string]string
+	// Links has the names of the two routers of each veth pair, keyed by the name of its devices.
+	Links map[string][2]string
+}
+
+// NewPlan takes the value of every router's chassis.api.
+func NewPlan(api netip.AddrPort) Plan {
+	plan := Plan{Configs: map[string]string{}, Links: map[string][2]string{}}
+	routers, links := newTopology()
+	for _, r := range routers {
+		r.API = api
+		plan.Configs[r.Name] = r.formatConfig(links)
+	}
+	for _, current := range links {
+		plan.Links[current.getName()] = [2]string{current.ends[0].Name, current.ends[1].Name}
+	}
+	return plan
+}
