@@ -24,15 +24,27 @@ func (i inheritance) listLateInputs() map[netip.Addr]*rib.LateInput {
 	return inputs
 }
 
-// confirmWatermarks precedes the export of a connection whose card was late.
-func (n *neighbor) confirmWatermarks(ctx context.Context) error {
-	var onSameCard []*replication.Continued
+// waitForLateCard precedes the export. The neighbors of a late card may have been sent the results of that card's input,
+// even on a connection that has ended. So the stream waits for that input, and is then sent no older route than it has.
+func (s *connectionStream) waitForLateCard(ctx context.Context) error {
+	n := s.neighbor
+	if s.isContinued && !n.continued.IsLate {
+		return nil
+	}
+	hasWaited := s.isContinued
 	for _, other := range n.active.getNeighbors() {
-		if other.continued != nil && other.continued.Card == n.continued.Card {
-			onSameCard = append(onSameCard, other.continued)
+		if c := other.continued; c != nil && c.LateInput != nil && c.Card == s.relay.GetCard() {
+			c.FinishLateInput(ctx)
+			hasWaited = true
 		}
 	}
-	watermarks, err := n.continued.ConfirmWatermarks(ctx, onSameCard)
+	if !hasWaited {
+		return nil
+	}
+	if err := s.DiscardEncodedRoutes(ctx); err != nil || !s.isContinued {
+		return err
+	}
+	watermarks, err := n.continued.ConfirmWatermarks(ctx)
 	if err != nil {
 		return fmt.Errorf("continue the connection of a late card: %w", err)
 	}

@@ -66,10 +66,8 @@ func (s *connectionStream) Export(ctx context.Context, writer io.Writer) error {
 	if err := s.startExport(ctx, writer); err != nil {
 		return err
 	}
-	if s.isContinued && s.neighbor.continued.IsLate {
-		if err := s.neighbor.confirmWatermarks(ctx); err != nil {
-			return err
-		}
+	if err := s.waitForLateCard(ctx); err != nil {
+		return err
 	}
 	if !s.isContinued && s.HasStaleRoutes() {
 		go s.repeatLostWithdrawals(ctx)

@@ -22,7 +22,7 @@ func main() {
 	jobCount := flag.Int("jobs", runtime.NumCPU(), "the number of seeds that run at once")
 	maxViolationCount := flag.Int("max-violations", 20, "stop after this number of violations")
 	printsCounts := flag.Bool("counts", false, "print how often each event and situation occurred")
-	flag.BoolVar(&r.includesKnownBugs, "all", false, "include the events and checks of known bugs")
+	flag.StringVar(&r.frequentEvent, "event", "", "make the event with this name half of all events")
 	flag.BoolVar(&r.detectsRaces, "race", false, "build with the race detector")
 	flag.BoolVar(&r.omitsOverlay, "no-overlay", false, "use the stock runtime, without delays, pauses or replay")
 	flag.StringVar(&r.workerPath, "worker", "", "use the worker at this path, and build it there if it does not exist")

@@ -26,7 +26,8 @@ const workerTimeout = 2 * time.Minute
 
 // runner builds the worker and runs seeds with it.
 type runner struct {
-	includesKnownBugs, detectsRaces, omitsOverlay bool
+	detectsRaces, omitsOverlay bool
+	frequentEvent              string
 	// directory holds the overlay, and the worker unless workerPath names one.
 	directory, workerPath string
 }
@@ -89,7 +90,7 @@ func (r *runner) runSeed(seed uint64, hasTrace bool) (result schedule.Result, er
 	ctx, cancel := context.WithTimeout(context.Background(), workerTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, r.workerPath, "-seed", strconv.FormatUint(seed, 10), "-directory", stateDirectory,
-		"-all="+strconv.FormatBool(r.includesKnownBugs), "-trace="+strconv.FormatBool(hasTrace))
+		"-event="+r.frequentEvent, "-trace="+strconv.FormatBool(hasTrace))
 	command.Env = []string{
 		"GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "GODEBUG=asyncpreemptoff=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0",
 	}

@@ -59,14 +59,13 @@ func (p *Programmer) ReadTail(mirror Mirror) (Tail, error) {
 // readFurthestTail leaves mirror unchanged if its error is errReadFailed.
 func (p *Programmer) readFurthestTail(mirror Mirror) (Tail, error) {
 	var tail Tail
-	sources := p.collectSources()
-	for _, source := range sources {
-		tail.FencedCards = tail.FencedCards.With(source.link.member)
-	}
 	var errs []error
+	sources := p.collectSources()
+	// furthest is the position of a card that has followed the stream. No earlier one may be read.
+	var furthest *fib.Position
 	for _, source := range sources {
 		position := source.Status.Position
-		if position != sources[0].Status.Position {
+		if furthest != nil && position != *furthest {
 			break
 		}
 		if position.Epoch != mirror.Position.Epoch || position.Sequence < mirror.Position.Sequence {
@@ -74,16 +73,40 @@ func (p *Programmer) readFurthestTail(mirror Mirror) (Tail, error) {
 		}
 		if !source.HasJournal || source.JournalStart > mirror.Position.Sequence {
 			errs = append(errs, fmt.Errorf("%s has not retained the batches after %v", source.link.member, mirror.Position))
+			furthest = &position
 			continue
 		}
 		err := readTail(source.connection, mirror.Position.Sequence, &tail)
+		if err == nil && tail.getDigest(mirror) != source.Status.Digest {
+			// The card has removed expired routes by itself. If no other is as far, it joins like a late card.
+			errs = append(errs, fmt.Errorf("the FIB of %s differs from the stream", source.link.member))
+			continue
+		}
 		if err == nil {
+			tail.FencedCards = listCardsUpTo(sources, position)
 			return tail, p.adoptMirror(mirror, tail, source.Status.Digest)
 		}
 		p.abandonSource(source, err)
-		errs = append(errs, fmt.Errorf("%w of %s: %w", errReadFailed, source.link.member, err))
+		errs, furthest = append(errs, fmt.Errorf("%w of %s: %w", errReadFailed, source.link.member, err)), &position
 	}
 	return tail, cmp.Or(errors.Join(errs...), errors.New("no card has a FIB"))
+}
+
+func listCardsUpTo(sources []source, position fib.Position) (cards fabric.MemberSet) {
+	for _, source := range sources {
+		if source.Status.Position.Compare(position) <= 0 {
+			cards = cards.With(source.link.member)
+		}
+	}
+	return cards
+}
+
+// getDigest returns the digest that mirror has after the batches.
+func (t *Tail) getDigest(mirror Mirror) uint64 {
+	if len(t.Batches) == 0 {
+		return mirror.Replica.GetStatus().Digest
+	}
+	return t.Batches[len(t.Batches)-1].GetDigest()
 }
 
 func readTail(connection net.Conn, after uint64, tail *Tail) (err error) {

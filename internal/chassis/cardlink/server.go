@@ -87,7 +87,7 @@ type Server struct {
 	// settings is nil until a processor has sent them.
 	settings       *Settings
 	settingsDigest uint64
-	// journal is nil unless the card retains route batches for a standby.
+	// journal is nil unless the card retains route batches for a standby. It records the stream, and so outlasts the card's own expiries.
 	journal                  *journal
 	expiryTimer, filterTimer *time.Timer
 	// isExpiryOutdated is set from a change of the directory until scheduleExpiry.
@@ -358,7 +358,6 @@ func (s *Server) expireRoutes() {
 	}
 	if routeCount := s.options.Replica.Expire(time.Now().Add(-s.getSweepTimeout())); routeCount > 0 {
 		s.options.Logger.Warn("grace period expired, routes removed", "route_count", routeCount)
-		s.journal = nil
 		s.detach() // The replica has left the stream, so the processor must reconcile it.
 	}
 	s.scheduleExpiry()

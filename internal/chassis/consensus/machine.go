@@ -355,5 +355,10 @@ func (m *Machine) GetMemberState(member fabric.Member) (State, bool) {
 	return m.peers[member].State, m.peers[member].reachable
 }
 
+// GetIncarnation returns that of the process of member, or 0 if its link has delivered no message.
+func (m *Machine) GetIncarnation(member fabric.Member) uint64 {
+	return m.peers[member].stamp.Incarnation
+}
+
 // getOtherProcessor is valid on a processor only.
 func (m *Machine) getOtherProcessor() *peer { return &m.peers[1-m.self] }

@@ -14,6 +14,7 @@ import (
 	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/tcp"
 )
 
 // processorState is the part of a Node that cards lack.
@@ -134,6 +135,27 @@ func (n *Node) closeWithOtherProcessor(ctx context.Context, connection net.Conn)
 	ctx, cancel := n.withOtherProcessor(ctx)
 	closeWithContext(ctx, connection)
 	return cancel
+}
+
+// CloseWithPeerProcess returns serve with connections that close once another process has replaced their peer.
+// A machine that restarts closes no socket, and what its previous process has acknowledged is gone.
+func (n *Node) CloseWithPeerProcess(serve fabric.Handler) fabric.Handler {
+	return func(connection net.Conn, from fabric.Member) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		var first uint64
+		isReplaced := func() bool {
+			current := n.machine.GetIncarnation(from)
+			first = cmp.Or(first, current)
+			return current != 0 && current != first
+		}
+		go func() {
+			if n.waitUntil(ctx, isReplaced) == nil {
+				tcp.Unwrap(connection).Close()
+			}
+		}()
+		serve(connection, from)
+	}
 }
 
 // callOtherProcessor runs exchange on a new connection to service.

@@ -5,13 +5,12 @@ import (
 	"errors"
 
 	"nsfr/internal/chassis/cardlink"
-	"nsfr/internal/processor/rib"
 )
 
 // A late card costs its neighbors time and nothing else. The successor learns three things from the card, and can do without
 // each until the card answers:
 //
-//   - The input that the standby lacks. The prefixes that it may have changed stay as they are (rib.LateInput).
+//   - The input that the standby lacks. The prefixes that depend on it are frozen (rib.LateInput).
 //   - The watermark. The neighbor is assumed to hold the most that it can, and is sent nothing.
 //   - The FIB batches that no other card has. Their prefixes are restated to the neighbor.
 
@@ -35,9 +34,8 @@ func (s *State) admitContinuation(successor Successor, result *Continued, attemp
 	return nil
 }
 
-// ConfirmWatermarks precedes the export of a late connection, and returns the card's watermarks. It waits for the late input of
-// all, the continued connections on that card, so that the neighbor is sent no older route than it has. An error ends the connection.
-func (c *Continued) ConfirmWatermarks(ctx context.Context, all []*Continued) (Watermarks, error) {
+// ConfirmWatermarks precedes the export of a late connection, and returns the card's watermarks. An error ends the connection.
+func (c *Continued) ConfirmWatermarks(ctx context.Context) (Watermarks, error) {
 	defer c.continuation.Release()
 	status, err := c.continuation.Wait(ctx)
 	if err != nil {
@@ -51,30 +49,17 @@ func (c *Continued) ConfirmWatermarks(ctx context.Context, all []*Continued) (Wa
 	if err != nil {
 		return watermarks, err
 	}
-	FinishLateInputs(all, ctx.Done())
-	if err := c.state.Tables.GetRIB().WaitSelected(ctx); err != nil {
-		return watermarks, err
-	}
 	return watermarks, c.Stream.ConfirmWatermarks(watermarks, lostChanges)
 }
 
-// FinishLateInputs follows the promotion. It returns once each of the connections of one card has read its late input or has ended,
-// or done is closed. A prefix that one of them released earlier could move to a path that another has replaced.
-func FinishLateInputs(connections []*Continued, done <-chan struct{}) {
-	var complete []*rib.LateInput
-	for _, c := range connections {
-		if c.LateInput == nil {
-			continue
-		}
-		select {
-		case <-c.continuation.CaughtUp():
-			complete = append(complete, c.LateInput)
-		case <-c.continuation.Ended(): // The sweep or flush that follows finishes the input.
-		case <-done:
-			return
-		}
-	}
-	for _, input := range complete {
-		input.Finish()
+// FinishLateInput follows the promotion, and needs a LateInput.
+// It returns once the connection has read that input or has ended, or ctx is done.
+func (c *Continued) FinishLateInput(ctx context.Context) {
+	select {
+	case <-c.continuation.CaughtUp():
+		c.LateInput.Finish()
+	case <-c.continuation.Ended():
+		c.LateInput.Abandon()
+	case <-ctx.Done():
 	}
 }

@@ -15,6 +15,8 @@ type Retained struct {
 
 	// lacksRecords and lacksInput name the parts of the log that the cards did not have.
 	lacksRecords, lacksInput bool
+	// isCardLate is set if the FIB that the successor has read may be older than that of the last connection's card.
+	isCardLate bool
 	// wasOpen is set if the neighbor had not closed its established connection when the processor was lost.
 	wasOpen bool
 }
@@ -30,6 +32,9 @@ func (r Retained) PrepareAdoption(entry fib.Neighbor, family route.Family) (rete
 		IsRestarting: !state.StaleDeadline.IsZero(), HasStaleMarks: state.HasStaleMarks, MayLackChanges: r.lacksRecords || r.lacksInput,
 	}
 	switch {
+	case r.lacksInput && r.isCardLate:
+		// That FIB confirms no path, since the other neighbors on the card may have been sent the results of later input.
+		return retention, false
 	case !retention.IsRestarting && (r.lacksRecords || !r.LastNegotiated.MayRestart() && !r.wasOpen):
 		// The neighbor may have closed the connection, and only graceful restart lets its paths outlive that.
 		return retention, false

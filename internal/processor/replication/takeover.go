@@ -166,6 +166,7 @@ func (r *logReplay) finish() (isContinued bool) {
 	if r.IsNonstop {
 		r.Logger.Warn("cannot continue the BGP connection", "neighbor", r.Neighbor, "reason", err)
 	}
+	r.isCardLate = r.isCardLate || errors.Is(r.continuationError, cardlink.ErrCardIsLate)
 	r.abandonContinuation()
 	r.closeStream()
 	r.lacksInput = r.lacksInput || !r.hasInput

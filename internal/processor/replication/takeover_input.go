@@ -127,6 +127,7 @@ func (r *logReplay) replayEndedInput() {
 		}
 	}
 	if err != nil {
+		r.isCardLate = ctx.Err() != nil
 		r.Logger.Warn("cannot read the input that the standby lacks", "neighbor", r.Neighbor, "reason", err)
 	}
 }

@@ -3,19 +3,22 @@ package rib
 import (
 	"slices"
 
+	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
 
-// LateInput belongs to a continued connection whose card has yet to deliver the input that the standby lacks.
-// The previous processor may have applied that input. Selection from the older paths would undo it, so each
-// prefix that it may have changed keeps the source that it has on the cards until Finish, or until that source is lost.
-// Like an unresolved entry, it keeps that source through a commit that still accepts the path.
+// LateInput belongs to a continued connection whose card has yet to deliver the input that the standby lacks. The previous
+// processor may have applied that input, and its FIB batches name every prefix for which a card or a neighbor could tell.
+//
+// Invariant: no such prefix is selected by the late neighbor's older path, or by its absence. The prefix is frozen instead:
+// it keeps its entry, and is neither advertised nor withdrawn. Only a deadline or the removal of its source ends that before Finish.
 type LateInput struct {
 	neighbor *Neighbor
 	stream   *Stream
-	// The selection lock guards ids.
-	ids [route.FamilyCount][]uint32
-	// finished is nil for a family without ids after the promotion, and is closed when they are released.
+	// The selection lock guards the sets. suspect holds the prefixes whose path the input may have changed visibly. They are
+	// frozen while that path is the best. selected holds those of them that have had the neighbor as their source, and so are always frozen.
+	suspect, selected [route.FamilyCount]bitset.Set
+	// finished is nil for a family without suspect prefixes after the promotion, and is closed when they are released.
 	finished [route.FamilyCount]chan struct{}
 }
 
@@ -40,20 +43,34 @@ func (l *LateInput) Finish() { l.FinishFamilies(route.Families[:]...) }
 // FinishFamilies follows a sweep or flush of families. If the connection has ended without
 // the input, that is when the paths are complete again. A repeated call has no effect.
 func (l *LateInput) FinishFamilies(families ...route.Family) {
+	l.releasePrefixes(families, func(*table, uint32) bool { return true })
+}
+
+// Abandon follows the end of the connection without the input. The neighbor's
+// entries, whose paths may be lost with it, stay frozen until FinishFamilies.
+func (l *LateInput) Abandon() {
+	l.releasePrefixes(route.Families[:], func(t *table, id uint32) bool { return t.states.At(id).entry.Source != l.neighbor.source })
+}
+
+func (l *LateInput) releasePrefixes(families []route.Family, isReleased func(t *table, id uint32) bool) {
 	r := l.neighbor.rib
 	r.runBetweenBatches(func() {
 		for _, family := range families {
-			t := r.tables[family]
-			for _, id := range l.ids[family] {
-				if t.lateInputs[id] == l { // A later promotion may have deferred id again.
-					delete(t.lateInputs, id)
-				}
-				if id < t.index.GetIDLimit() {
+			t, suspect := r.tables[family], &l.suspect[family]
+			if suspect.Len() == 0 {
+				continue
+			}
+			for _, id := range slices.Collect(suspect.All()) {
+				if isValid := id < t.index.GetIDLimit(); !isValid {
+					suspect.Remove(id)
+				} else if isReleased(t, id) {
+					suspect.Remove(id)
 					t.markDirty(id)
 				}
 			}
-			if l.ids[family] != nil {
-				l.ids[family] = nil
+			if suspect.Len() == 0 {
+				*suspect, l.selected[family] = bitset.Set{}, bitset.Set{}
+				t.lateInputs = slices.DeleteFunc(t.lateInputs, func(other *LateInput) bool { return other == l })
 				close(l.finished[family])
 			}
 		}
@@ -65,80 +82,103 @@ func (l *LateInput) FinishFamilies(families ...route.Family) {
 // a channel that is closed when none does. Until then a new stream is not sent those prefixes.
 func (l *LateInput) GetFinished(family route.Family) <-chan struct{} { return l.finished[family] }
 
-// deferToLateInput reports whether late input may explain why the selection of id differs from its mirrored
-// entry, and that entry still delivers packets. It then leaves id to keepLateEntry. It needs the selection lock.
-func (t *table) deferToLateInput(id uint32, lateInputs []*LateInput) bool {
-	if len(lateInputs) == 0 {
-		return false
+// findSuspectPrefixes sets t.lateInputs, and returns the union of their prefixes. It needs the selection lock and an updated mirror.
+func (t *table) findSuspectPrefixes(promotion *Promotion) (all *bitset.Set) {
+	all = new(bitset.Set)
+	if len(promotion.LateInputs) == 0 {
+		return all
 	}
-	installed, topology := t.mirror.entries.At(id).entry, t.rib.topology.Load()
-	if installed.Source != route.NoSource && !topology.isPortUp(installed.Port, t.family) {
-		return false
-	}
-	for _, late := range lateInputs {
-		source := late.neighbor.source
-		if installed.Source == source || t.states.At(id).entry.Source == source && t.hasInstalledPath(id, installed) {
-			if late.ids[t.family] == nil {
-				late.finished[t.family] = make(chan struct{})
-			}
-			late.ids[t.family] = append(late.ids[t.family], id)
-			if t.lateInputs == nil {
-				t.lateInputs = map[uint32]*LateInput{}
-			}
-			t.lateInputs[id] = late
-			t.markDirty(id) // Its backup port may have changed.
-			return true
+	addPrefix := func(late *LateInput, id uint32, installedSource route.SourceID) {
+		all.Add(id)
+		late.suspect[t.family].Add(id)
+		if installedSource == late.neighbor.source {
+			late.selected[t.family].Add(id)
 		}
 	}
-	return false
+	// The mirror has given each of these prefixes an ID, so this cannot fail.
+	_ = visitPrefixes(t, promotion.UnconfirmedChanges, getChangePrefix, func(id uint32, change *route.Change) {
+		for _, late := range promotion.LateInputs {
+			addPrefix(late, id, change.Entry.Source)
+		}
+	})
+	// The mirror can be ahead of the input too, as after a takeover that has not received that input either.
+	for id := range t.mirror.differing.All() {
+		installed, selectedSource := t.mirror.entries.At(id).entry, t.states.At(id).entry.Source
+		for _, late := range promotion.LateInputs {
+			if source := late.neighbor.source; installed.Source == source || selectedSource == source && t.hasInstalledPath(id, installed) {
+				addPrefix(late, id, installed.Source)
+			}
+		}
+	}
+	for _, late := range promotion.LateInputs {
+		if late.suspect[t.family].Len() > 0 {
+			late.finished[t.family], t.lateInputs = make(chan struct{}), append(t.lateInputs, late)
+		}
+	}
+	for neighbor := range t.rib.topology.Load().iterateNeighbors {
+		neighbor.received[t.family].hasSweptPaths.Store(false)
+	}
+	return all
 }
 
-// keepLateEntry reports whether the item keeps its source because late input may explain the difference from result.
-// It has then updated the backup port, or has installed another neighbor's path for a prefix without an entry.
-func (w *worker) keepLateEntry(item *selectionItem, result *rowDecision, rowIndex int) bool {
-	t, entry := w.table, &item.state.entry
-	late := t.lateInputs[item.id]
-	if late == nil || item.state.flags.has(flagUnresolved) || item.state.localPort != route.NoPort || late.isSuperseded(t.family, item.id) {
+// mayChange reports whether the input may change result, the decision for the prefix id.
+func (l *LateInput) mayChange(w *worker, id uint32, result *rowDecision) bool {
+	family := w.table.family
+	if !l.suspect[family].Has(id) || w.topology.getAdjRIBIn(l.neighbor.source, family) == nil {
 		return false
 	}
-	source := late.neighbor.source
-	prefersLatePath := result.best != nil && result.best.view.neighbor.source == source
+	isBest := result.best != nil && result.best.isFrom(l)
+	return (isBest || l.selected[family].Has(id)) && !l.isSuperseded(family, id)
+}
+
+// isFrozen reports whether the item must keep its source, instead of following result.
+func (w *worker) isFrozen(item *selectionItem, result *rowDecision, rowIndex int) bool {
+	t, state := w.table, &item.state
+	if !slices.ContainsFunc(t.lateInputs, func(late *LateInput) bool { return late.mayChange(w, item.id, result) }) {
+		return false
+	}
+	in := w.topology.getAdjRIBIn(state.entry.Source, t.family)
 	switch {
-	case entry.Source == route.NoSource && prefersLatePath:
-		// The late input has probably withdrawn that path, so only another one is installed.
-		others := *result
-		others.excludedPort, others.multipath = result.best.port, route.NoPort
-		others.best = others.selectBest()
-		if others.best != nil {
-			w.applyDecision(item, &others, true, nil)
-		}
+	case state.flags.has(flagUnresolved) || state.localPort != route.NoPort:
+		return false
+	case state.entry.Source == route.NoSource:
 		return true
-	case entry.Source != source && (!prefersLatePath || w.hasLostPath(*entry, rowIndex)):
+	case in == nil || !w.topology.isPortUp(state.entry.Port, t.family):
 		return false
-	case !w.topology.isPortUp(entry.Port, t.family) || w.topology.getAdjRIBIn(source, t.family) == nil:
+	case in.hasSweptPaths.Load() && w.hasLostPath(state.entry, rowIndex):
 		return false
-	case item.state.attributeID != 0 && t.isOutdated(item.id):
-		// The new export rules must not see attributes from the previous import rules.
-		if w.hasLostPath(*entry, rowIndex) {
-			return false
+	default:
+		// After a later commit, the new export rules must not see attributes from the previous import rules.
+		return state.attributeID == 0 || !t.isOutdated(item.id)
+	}
+}
+
+// updateFrozenEntry keeps the stale mark and the backup ports of a frozen entry current, because the cards act on those by themselves.
+func (w *worker) updateFrozenEntry(entry *route.Entry, result *rowDecision) {
+	if entry.Source == route.NoSource {
+		return
+	}
+	for index := range result.candidates {
+		if path := &result.candidates[index]; path.view.neighbor.source == entry.Source {
+			entry.Stale = path.isStale
 		}
-		w.loader.requestRecord(item, &w.views[entry.Source], w.getCell(entry.Source, rowIndex))
+	}
+	hasPath := func(port route.PortID) bool {
+		return slices.ContainsFunc(result.candidates, func(path candidate) bool { return path.port == port })
 	}
 	result.excludedPort = entry.Port
 	result.backup = result.selectBest()
 	switch {
 	case len(w.topology.getMembers(entry.Backup)) > 0:
-		w.topology.removeBackups(entry, func(port route.PortID) bool {
-			isCandidate := slices.ContainsFunc(result.candidates, func(path candidate) bool { return path.port == port })
-			return !isCandidate && port != w.topology.getAdjRIBIn(source, t.family).rules.port
-		})
-	case result.backup != nil && result.backup.view.neighbor.source != source:
+		w.topology.removeBackups(entry, func(port route.PortID) bool { return !hasPath(port) && port != entry.Port })
+	case result.backup != nil && !slices.ContainsFunc(w.table.lateInputs, result.backup.isFrom):
 		entry.Backup, entry.Flags = result.backup.port, route.HasOtherPath
-	case !slices.ContainsFunc(result.candidates, func(path candidate) bool { return path.port == entry.Backup }):
+	case !hasPath(entry.Backup):
 		entry.Backup = route.NoPort
 	}
-	return true
 }
+
+func (c *candidate) isFrom(late *LateInput) bool { return c.view.neighbor == late.neighbor }
 
 func (t *table) isOutdated(id uint32) bool {
 	t.mutex.Lock()

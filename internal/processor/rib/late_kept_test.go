@@ -26,3 +26,48 @@ func TestLateEntryOutlastsAWorsePathAndFollowsItsBackup(t *testing.T) {
 		r.assertSent(0, 1)
 	})
 }
+
+// The standby's selection equals the mirror, so only the FIB changes show the late input.
+func TestReplacedLatePathDoesNotReturn(t *testing.T) {
+	prefixes := makePrefixes(0, 1)
+	runWithStandby(t, makePrefixes(100, 1), func(t *testing.T, r *testRouter, s *testStandby) {
+		announce := func(index, length int, sessions ...*testSession) {
+			for _, session := range sessions {
+				session.announce(t, makePath(index, length), prefixes...)
+			}
+			waitUntilIdle()
+		}
+		announce(0, 3, r.sessions[0], &s.sessions[0])
+		s.advanceMirror(r)
+		announce(0, 4, r.sessions[0])
+		announce(1, 1, r.sessions[1], &s.sessions[1])
+		late := r.promoteWithLateInput(s, 0)
+
+		s.sessions[1].withdraw(t, prefixes...)
+		r.assertSent(0, 0)
+		assertEqual(t, "source before the late input", r.getSourceIndex(prefixes[0]), 1)
+
+		s.sessions[0].withdraw(t, prefixes...)
+		late.Finish()
+		r.assertSent(0, 1)
+		assertEqual(t, "source after the late input", r.getSourceIndex(prefixes[0]), -1)
+	})
+}
+
+func TestAbandonedLateInputKeepsOnlyItsOwnEntries(t *testing.T) {
+	prefixes := makePrefixes(0, 1)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		moved, added := prefixes[0], makePrefixes(100, 1)[0]
+		r.announce(0, added)
+		r.sessions[0].withdraw(t, moved)
+		late := r.promoteWithLateInput(s, 0)
+		s.sessions[1].withdraw(t, moved)
+		assertEqual(t, "source of the frozen prefix", r.getSourceIndex(moved), 1)
+
+		late.Abandon()
+		assertEqual(t, "source of the released prefix", r.getSourceIndex(moved), 0)
+		assertEqual(t, "source of the entry without a path", r.getSourceIndex(added), 0)
+		late.Finish()
+		assertEqual(t, "its source after the sweep", r.getSourceIndex(added), -1)
+	})
+}

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"slices"
 	"testing"
 
 	"nsfr/internal/wire/route"
@@ -11,10 +12,11 @@ func (r *testRouter) promoteWithLateInput(s *testStandby, lateIndex int) *LateIn
 	waitUntilIdle()
 	r.stop()
 	waitUntilIdle()
+	unconfirmed := slices.Concat(r.fib.batches[s.sequence:]...)
 	s.advanceMirror(r)
 	waitUntilIdle()
 	late := s.neighbors[lateIndex].NewLateInput()
-	promotion := Promotion{FIB: r.fib, Sequence: s.sequence, LateInputs: []*LateInput{late}}
+	promotion := Promotion{FIB: r.fib, Sequence: s.sequence, LateInputs: []*LateInput{late}, UnconfirmedChanges: unconfirmed}
 	promotion.Resumed = map[*Stream][route.FamilyCount]Watermark{}
 	for index, session := range r.sessions {
 		promotion.Resumed[s.sessions[index].Stream] = session.receiver.watermarks

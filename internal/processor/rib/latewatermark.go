@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"context"
 	"fmt"
 
 	"nsfr/internal/processor/rib/bitset"
@@ -25,6 +26,23 @@ func (s *Stream) AssumeLateWatermarks(sequence, revision uint64) (watermarks [ro
 	return watermarks
 }
 
+// DiscardEncodedRoutes precedes Export. The stream then sends no route that the input so far has replaced.
+func (s *Stream) DiscardEncodedRoutes(ctx context.Context) error {
+	if err := s.rib.WaitSelected(ctx); err != nil {
+		return err
+	}
+	for _, out := range s.sent {
+		out.table.export.mutex.Lock()
+		for priority := range priorityCount {
+			if out.group != nil {
+				out.spillQueue(priority, 0)
+			}
+		}
+		out.table.export.mutex.Unlock()
+	}
+	return nil
+}
+
 // ConfirmWatermarks schedules what the neighbor lacks according to the card's watermarks. lostChanges are those that the
 // previous processor had programmed only on that card. It fails if a watermark has a lower revision than was assumed.
 func (s *Stream) ConfirmWatermarks(watermarks [route.FamilyCount]Watermark, lostChanges []route.Change) (err error) {
@@ -32,13 +50,16 @@ func (s *Stream) ConfirmWatermarks(watermarks [route.FamilyCount]Watermark, lost
 	s.rib.runBetweenBatches(func() {
 		for _, out := range s.sent {
 			t := out.table
-			var lost bitset.Set
-			err = visitPrefixes(t, lostChanges, getChangePrefix, func(id uint32, _ *route.Change) {
+			var lost, announced bitset.Set
+			err = visitPrefixes(t, lostChanges, getChangePrefix, func(id uint32, change *route.Change) {
 				lost.Add(id)
+				if change.Entry.Source != route.NoSource && !change.Entry.IsIGPRoute() {
+					announced.Add(id)
+				}
 				t.markDirty(id) // Only a selection finds that an ID is unused.
 			})
 			if err == nil {
-				err = out.confirmWatermark(watermarks[t.family], &lost)
+				err = out.confirmWatermark(watermarks[t.family], &lost, &announced)
 			}
 			if err != nil {
 				return
@@ -48,7 +69,7 @@ func (s *Stream) ConfirmWatermarks(watermarks [route.FamilyCount]Watermark, lost
 	return err
 }
 
-func (out *adjRIBOut) confirmWatermark(watermark Watermark, lost *bitset.Set) error {
+func (out *adjRIBOut) confirmWatermark(watermark Watermark, lost, announced *bitset.Set) error {
 	e, progress := &out.table.export, &out.progress
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -58,15 +79,12 @@ func (out *adjRIBOut) confirmWatermark(watermark Watermark, lost *bitset.Set) er
 	if watermark.Revision < progress.watermark.Revision {
 		return fmt.Errorf("the watermark has revision %d, expected at least %d", watermark.Revision, progress.watermark.Revision)
 	}
-	for priority := range priorityCount {
-		out.spillQueue(priority, 0) // Its routes were read before the late input, and may be older than the neighbor's.
-	}
 	if !progress.isCoveredBy(watermark) {
 		out.scheduleTable()
 	}
 	progress.refreshRequest = max(progress.refreshRequest, watermark.Refresh)
 	if lost.Len() > 0 {
-		out.scheduleLostChanges(lost)
+		out.scheduleLostChanges(lost, announced)
 	}
 	out.extendPresumption()
 	if watermark.IsEndOfRIBSent {
@@ -78,14 +96,14 @@ func (out *adjRIBOut) confirmWatermark(watermark Watermark, lost *bitset.Set) er
 	return nil
 }
 
-// scheduleLostChanges restates prefixes for which the neighbor may hold any route. No journal has their changes,
-// so the watermark precedes every journal until they are sent. It needs exportTable.mutex.
-func (out *adjRIBOut) scheduleLostChanges(prefixes *bitset.Set) {
+// scheduleLostChanges restates prefixes. The neighbor may hold any route for those in announced. No journal has
+// their changes, so the watermark precedes every journal until they are sent. It needs exportTable.mutex.
+func (out *adjRIBOut) scheduleLostChanges(prefixes, announced *bitset.Set) {
 	e, since := &out.table.export, out.beginTransfer()
 	since.sequence, out.progress.watermark.Sequence = 0, 0
 	for _, rules := range out.listPossibleRules() {
 		filter := prefixFilter{rules: rules}
-		for id := range prefixes.All() {
+		for id := range announced.All() {
 			if filter.mayPass(id) {
 				out.earlier.Add(id)
 			}

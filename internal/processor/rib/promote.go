@@ -27,6 +27,8 @@ type Promotion struct {
 	Restarted, Awaited map[*Neighbor]route.FamilySet
 	// LateInputs has an element for each resumed stream that lacks input. WaitSelected must precede Promote.
 	LateInputs []*LateInput
+	// UnconfirmedChanges accompany LateInputs. They are the FIB changes that the standby has read from the cards.
+	UnconfirmedChanges []route.Change
 	// FindConfig is called for each revision from a Watermark.Revision up to the current one.
 	FindConfig FindConfigFunc
 }
@@ -172,7 +174,7 @@ func (t *table) promote(promotion *Promotion) {
 			minSequence = min(minSequence, watermarks[t.family].Sequence)
 		}
 	}
-	unknown := t.adoptMirror(&awaitedSources, minSequence, promotion.LateInputs)
+	unknown := t.adoptMirror(&awaitedSources, minSequence, promotion)
 
 	e := &t.export
 	e.mutex.Lock()
@@ -211,12 +213,14 @@ func (t *table) promote(promotion *Promotion) {
 // adoptMirror gives each differing prefix its mirrored entry, and schedules its
 // selection. It returns those whose advertised attributes are unknown. Each of
 // them is published when it is selected or resolved, even if it has no route.
-func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64, lateInputs []*LateInput) (unknown *bitset.Set) {
+func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64, promotion *Promotion) (unknown *bitset.Set) {
 	t.updateMirror()
 	unresolved := t.findEntriesWithoutPath(awaitedSources)
 	t.mirror.differing.AddSet(unresolved)
+	suspect := t.findSuspectPrefixes(promotion)
+	t.mirror.differing.AddSet(suspect)
 	for id := range t.mirror.differing.All() {
-		if !t.deferToLateInput(id, lateInputs) && !t.mayDeferSelection(id, minSequence, awaitedSources) {
+		if suspect.Has(id) || !t.mayDeferSelection(id, minSequence, awaitedSources) {
 			t.markDirty(id)
 		}
 	}
@@ -230,7 +234,9 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64, late
 			t.loadEntry(id, mirrored.entry)
 			continue
 		}
-		if state.entry = mirrored.entry; !mirrored.hasAttributes(getFingerprint(&t.attributes.View, state.attributeID)) {
+		state.entry = mirrored.entry
+		mayFreeze := suspect.Has(id) && state.attributeID != 0 // A frozen route must not be advertised.
+		if mayFreeze || !mirrored.hasAttributes(getFingerprint(&t.attributes.View, state.attributeID)) {
 			unknown.Add(id)
 			state.attributeID, state.flags = 0, state.flags|flagInherited
 		}

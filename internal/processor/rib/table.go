@@ -56,8 +56,8 @@ type table struct {
 	// inheritedEntries keeps its entries while isPromoting is set or any is unresolved.
 	inheritedEntries paged.Array[mirroredEntry]
 	isPromoting      bool
-	// lateInputs has the prefixes that wait for one.
-	lateInputs map[uint32]*LateInput
+	// lateInputs holds those that have suspect prefixes in this table.
+	lateInputs []*LateInput
 	// loadedFingerprints has those of LoadInstalled, by prefix ID, while any entry is unresolved.
 	loadedFingerprints []uint16
 	// hasChangedImports is set by RestrictExport. The rules may then accept paths that the flags of a loaded entry omit.

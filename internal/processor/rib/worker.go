@@ -246,7 +246,8 @@ func (w *worker) selectOpenItems() {
 		if distinctIndex == rowIndex || result.dependsOnPrefix {
 			w.decideRow(&result, distinctIndex, item.id)
 		}
-		if w.keepLateEntry(item, &result, rowIndex) {
+		if len(w.table.lateInputs) > 0 && w.isFrozen(item, &result, rowIndex) {
+			w.updateFrozenEntry(&item.state.entry, &result)
 			continue // Its filter passes every path.
 		}
 		previous := item.state.entry

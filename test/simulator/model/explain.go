@@ -14,9 +14,6 @@ type Cursor struct {
 	positions [MaxNeighborCount]int
 }
 
-// Rewind lets the unsettled paths of source return.
-func (c *Cursor) Rewind(source int) { c.positions[source] = 0 }
-
 // query asks whether an outcome of selection is possible.
 type query struct {
 	*Model
@@ -97,7 +94,7 @@ func (q *query) findLosers(config *Config, cursor Cursor, winner, rank int) (Cur
 	for index := range q.sources {
 		s := &q.sources[index]
 		h := &s.prefixes[q.prefix]
-		if index == winner || q.ignorable.Has(index) || max(s.doubtTime, s.omissionTime, h.absentUntil) > q.horizon {
+		if index == winner || q.ignorable.Has(index) || max(s.doubtTime, h.absentUntil) > q.horizon {
 			continue
 		}
 		position := cursor.positions[index]
@@ -114,26 +111,6 @@ func (q *query) findLosers(config *Config, cursor Cursor, winner, rank int) (Cur
 		cursor.positions[index] = position
 	}
 	return cursor, true
-}
-
-// rewindLateSources lets the unsettled paths of a late source return, if another source has changed the prefix too.
-// That change needs a selection, and only the late card knows that those paths were replaced.
-func (q *query) rewindLateSources() {
-	var late, changed Set
-	for index := range q.sources {
-		s := &q.sources[index]
-		if s.lateTime > q.horizon {
-			late |= 1 << index
-		}
-		if states := s.prefixes[q.prefix].states; len(states) > 1 && states[len(states)-2].supersededAt > q.horizon {
-			changed |= 1 << index
-		}
-	}
-	for index := range q.sources {
-		if late.Has(index) && changed&^late != 0 {
-			q.cursor.Rewind(index)
-		}
-	}
 }
 
 // listUnknown returns the sources whose path the router may have lost with its tables.
@@ -154,9 +131,6 @@ func (m *Model) ExplainRoute(receiver, prefix int, route Route, cursor *Cursor, 
 		matches: func(config *Config, source int, path Path) bool {
 			return config.export(receiver, prefix, source, path) == route
 		},
-	}
-	if m.sources[receiver].lateTime <= q.horizon { // A late card's connection is sent nothing before the input.
-		q.rewindLateSources()
 	}
 	if m.isRecoveringAt(q.horizon) {
 		q.ignorable, q.pinned = m.listUnknown(prefix, q.horizon), m.pins[prefix]
@@ -228,7 +202,6 @@ func (m *Model) ExplainEntry(prefix, best int, cursor *Cursor, expiryHorizon Tim
 		Model: m, prefix: prefix, cursor: *cursor, horizon: m.settledTime, expiryHorizon: expiryHorizon,
 		matches: func(_ *Config, source int, _ Path) bool { return source == best },
 	}
-	q.rewindLateSources()
 	if m.IsRecovering() {
 		pins := m.pins[prefix]
 		q.ignorable = m.listUnknown(prefix, q.horizon)

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -39,10 +38,6 @@ type source struct {
 	// doubtTime is the last time at which something permitted the router to delete all paths, and
 	// forgetTime the last at which it may have lost them with its tables.
 	doubtTime, forgetTime Time
-	// lateTime is the last time at which the router selected without input that only the neighbor's card had.
-	lateTime Time
-	// omissionTime is the last time at which selection could omit its paths, although the session had to continue.
-	omissionTime Time
 }
 
 type revision struct {
@@ -124,15 +119,6 @@ func (m *Model) HasRevision(matches func(*Config) bool) bool {
 	return false
 }
 
-// HasUnsettledCommit reports whether the router may follow one of several revisions.
-func (m *Model) HasUnsettledCommit() bool {
-	var first *Config
-	return m.HasRevision(func(config *Config) bool {
-		first = cmp.Or(first, config)
-		return config != first
-	})
-}
-
 // IsEverExported reports whether any revision so far lets receiver have prefix.
 func (m *Model) IsEverExported(receiver, prefix int) bool {
 	for _, r := range m.revisions {
@@ -194,12 +180,6 @@ func (m *Model) AllowFlush(index int) {
 	}
 	m.leniencyTime = min(m.leniencyTime, s.doubtTime)
 }
-
-// AllowEarlierPaths records that a successor lacks input of the neighbor that its predecessor has applied.
-func (m *Model) AllowEarlierPaths(index int) { m.sources[index].lateTime = m.getTime() }
-
-// AllowOmission is AllowFlush for a session that must not be reset.
-func (m *Model) AllowOmission(index int) { m.sources[index].omissionTime = m.getTime() }
 
 // MayFlush reports whether the effect of an AllowFlush can still appear.
 func (m *Model) MayFlush(index int) bool { return m.sources[index].doubtTime > m.settledTime }

@@ -102,6 +102,29 @@ func (m *Model) Revive(index int) {
 	}
 }
 
+// RestoreHiddenPaths follows Revive, when the next hop of a neighbor without a connection is reachable again. The router may
+// have kept its paths as stale ones. horizon is the settled time of the Flush that stood for the loss of that next hop.
+func (m *Model) RestoreHiddenPaths(index int, horizon Time) {
+	s := &m.sources[index]
+	if s.isConnected {
+		return
+	}
+	for prefix := range s.prefixes {
+		h := &s.prefixes[prefix]
+		for _, st := range h.states {
+			if st.supersededAt > horizon {
+				st.supersededAt = never
+				h.states = append(h.states, st)
+			}
+		}
+	}
+	for family := range s.families {
+		if r := &s.families[family]; r.latestDeadline > m.settledTime {
+			r.endTime = never
+		}
+	}
+}
+
 // AllowSweep permits the router to delete the neighbor's stale paths from delay on.
 func (m *Model) AllowSweep(index int, delay time.Duration) {
 	s := &m.sources[index]

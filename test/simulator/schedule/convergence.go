@@ -41,9 +41,6 @@ func (s *schedule) converge() {
 	}) {
 		s.report("no-convergence", "%v", err)
 	}
-	for _, n := range s.neighbors {
-		n.hadMutualRestart = n.hadMutualRestart && n.connection == nil // An End-of-RIB has followed the queries.
-	}
 	s.isRepairing = false
 	s.trace("CONVERGED")
 }

@@ -4,9 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
-	"nsfr/test/simulator/model"
 	"nsfr/test/simulator/virtual"
 )
 
@@ -26,8 +24,7 @@ func (s *schedule) crashBesideLateCard() bool {
 	}
 	c.isIsolated = true
 	endDisturbance := s.disturb(2 * time.Second)
-	hasLead := s.drawChance(0.5)
-	if hasLead {
+	if s.drawChance(0.5) {
 		s.count("late card with the last batches")
 		lead := s.drawDuration(300*time.Millisecond, 1400*time.Millisecond)
 		s.block("the FIB stream of the other processes", lead+500*time.Millisecond, func(link *virtual.Link) bool {
@@ -43,15 +40,9 @@ func (s *schedule) crashBesideLateCard() bool {
 	if s.getActive() != active || !s.isNonstop() || slices.ContainsFunc(s.neighbors, lacksInput) {
 		before = status{}
 	}
-	latestAnswerTime := s.getTime() + cardlink.ContinuationTimeout + 3*time.Second
-	isNear := func(deadline model.Time) bool { return deadline < latestAnswerTime }
-	if hasLead && s.isExcluded("expiry-on-late-card") && (s.model.IsRecovering() || slices.ContainsFunc(s.model.ListDeadlines(), isNear)) {
-		before = status{}
-	}
 	s.expectTakeover(before)
 	s.kill(&active.member)
 	s.repairAfter(s.drawRestartDelay(), func() { s.startProcessor(active.slot) })
-	s.runAfter(cardlink.ContinuationTimeout, func() { s.allowLatePaths(c, hasLead, before) })
 
 	services := []fabric.Service{fabric.ServiceCardControl, fabric.ServiceRelay}
 	services = drawOne(s, services, services, services[:1], services[1:])
@@ -68,32 +59,4 @@ func (s *schedule) crashBesideLateCard() bool {
 		endDisturbance()
 	})
 	return true
-}
-
-// allowLatePaths precedes the promotion. A path that the cards lack may have been withdrawn
-// by the late input, or admitted by the commit. The successor cannot tell, and omits it until the card answers.
-// If the standby lags, its paths may also be older than what the predecessor has selected from.
-// A neighbor that reconnects may then be sent stale routes that only its own card had replaced.
-func (s *schedule) allowLatePaths(c *cardMember, isStandbyBehind bool, before status) {
-	for _, n := range s.neighbors {
-		if n.getCardSlot() == c.slot && isStandbyBehind && s.isExcluded("replaced-path-on-late-card") {
-			s.model.AllowEarlierPaths(n.index)
-			isProtected := before.isValid && before.neighbors[n.index].Protected
-			for prefix := 0; prefix < len(n.routes) && !isProtected; prefix++ {
-				s.rewindCardPaths(c, &n.routes[prefix].cursor)
-			}
-		}
-		if n.getCardSlot() == c.slot && s.model.HasUnsettledCommit() && s.isExcluded("late-card-in-commit") {
-			s.model.AllowOmission(n.index)
-		}
-	}
-}
-
-// rewindCardPaths lets the earlier paths of the neighbors on c return, but no other path and no revision.
-func (s *schedule) rewindCardPaths(c *cardMember, cursor *model.Cursor) {
-	for _, n := range s.neighbors {
-		if n.getCardSlot() == c.slot {
-			cursor.Rewind(n.index)
-		}
-	}
 }

@@ -107,10 +107,14 @@ func (n *neighbor) failPort() bool {
 	n.disconnect(true)
 	n.retainRoutes(false, false)
 	n.model.Flush(n.index)
+	horizon := n.model.GetSettledTime()
 	n.repairAfter(duration, func() {
 		n.trace("neighbor %d: link is up", n.index)
 		n.allowFlush()
 		n.model.Revive(n.index)
+		if n.isLoopback() {
+			n.model.RestoreHiddenPaths(n.index, horizon)
+		}
 		n.setLinkDown(false)
 	})
 	return true

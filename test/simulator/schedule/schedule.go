@@ -24,8 +24,8 @@ type Options struct {
 	Seed uint64
 	// Directory holds the state of the router's processes.
 	Directory string
-	// IncludesKnownBugs ignores the list in known_bugs.go.
-	IncludesKnownBugs bool
+	// FrequentEvent is empty, or names the event that makes up half of the script.
+	FrequentEvent string
 }
 
 // Result is the outcome of a schedule.
@@ -143,9 +143,7 @@ func (s *schedule) drawParameters() {
 	if s.drawChance(0.15) {
 		s.paddingCount += 4 * paddingBurstSize
 	}
-	if count := drawOne(s, 0, 0, 0, 0, 1, 2); s.options.IncludesKnownBugs {
-		s.loopbackCount = count
-	}
+	s.loopbackCount = drawOne(s, 0, 0, 0, 0, 1, 2)
 	s.trace("parameters %+v", s.parameters)
 }
 
@@ -158,11 +156,9 @@ func (s *schedule) trace(format string, arguments ...any) {
 // count records a situation that a range of seeds is expected to reach.
 func (s *schedule) count(situation string) { s.result.Counts[situation]++ }
 
-// report ends the schedule with a violation, unless check is excluded.
+// report ends the schedule with a violation.
 func (s *schedule) report(check, format string, arguments ...any) {
-	if s.isExcluded(check) {
-		s.count("excluded: " + check)
-	} else if s.result.Duration == 0 {
+	if s.result.Duration == 0 {
 		s.result.Check, s.result.Violation = check, fmt.Sprintf(format, arguments...)
 		s.trace("VIOLATION %s: %s", check, s.result.Violation)
 		s.finish()

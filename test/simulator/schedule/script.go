@@ -53,7 +53,7 @@ func (s *schedule) drawEvents() (events []event) {
 	for len(events) == 0 || events[0].name == events[len(events)-1].name {
 		for _, f := range features {
 			for _, e := range f.events {
-				isAvailable := !s.isExcluded(e.name) && (virtual.HasOverlay() || !e.needsOverlay)
+				isAvailable := virtual.HasOverlay() || !e.needsOverlay
 				probability := share * float64(e.weight+2) / 4
 				if s.theme != 0 {
 					probability = 0.02
@@ -67,7 +67,19 @@ func (s *schedule) drawEvents() (events []event) {
 			}
 		}
 	}
+	if s.options.FrequentEvent != "" {
+		events = append(events, slices.Repeat([]event{findEvent(s.options.FrequentEvent)}, len(events))...)
+	}
 	return events
+}
+
+func findEvent(name string) event {
+	for _, f := range features {
+		if index := slices.IndexFunc(f.events, func(e event) bool { return e.name == name }); index >= 0 {
+			return f.events[index]
+		}
+	}
+	panic("-event is " + name + ", expected the name of an event")
 }
 
 func (s *schedule) runScript() {

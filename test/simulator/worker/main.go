@@ -16,7 +16,7 @@ func main() {
 	var options schedule.Options
 	flag.Uint64Var(&options.Seed, "seed", 1, "the seed")
 	flag.StringVar(&options.Directory, "directory", "", "an empty directory for the router's state")
-	flag.BoolVar(&options.IncludesKnownBugs, "all", false, "include the events and checks of known bugs")
+	flag.StringVar(&options.FrequentEvent, "event", "", "make the event with this name half of all events")
 	printsTrace := flag.Bool("trace", false, "write the trace to standard error")
 	run := func(*testing.T) {
 		result := schedule.Run(options)
