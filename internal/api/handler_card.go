@@ -16,6 +16,7 @@ func NewCardHandler(backend CardBackend) Handler {
 
 func (h cardHandler) addRoutes(s *server) {
 	h.addUpgradeRoutes(s)
+	h.addHandoverRoute(s)
 	handleQuery(s, "GET /v1/card", func(*http.Request) (CardStatus, error) { return h.backend.GetCardStatus(), nil })
 	handleQuery(s, "GET /v1/fib/{destination...}", h.lookupFIB)
 	handleCommand(s, "POST /v1/fib/lookup", h.lookupFIBBatch)

@@ -19,6 +19,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/buildinfo"
+	"nsfr/internal/platform/inherit"
 	"nsfr/internal/platform/logqueue"
 	"nsfr/internal/platform/release"
 )
@@ -64,7 +65,8 @@ func GetAddress(chassis config.Chassis, member fabric.Member) netip.AddrPort {
 
 // Serve answers requests until ctx ends, and then returns nil.
 func Serve(ctx context.Context, options ServerOptions, handler Handler) error {
-	listener, err := net.Listen("tcp", GetAddress(options.Chassis, options.Member).String())
+	address := GetAddress(options.Chassis, options.Member).String()
+	listener, _, err := inherit.Listen("api", func() (net.Listener, error) { return net.Listen("tcp", address) })
 	if err != nil {
 		return fmt.Errorf("API of %s: %w", options.Member, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -56,6 +57,20 @@ type processSettings struct {
 	configHistory  redundancy.ConfigHistory
 	logger         *slog.Logger
 	supervisorLink *supervisor.Link
+	// predecessor is nil, or the channel of the card's process that holds the directory until it has handed over.
+	predecessor *os.File
+}
+
+// replacePredecessor takes the lock of the directory, which the predecessor releases at its exit, and keeps it.
+func (s processSettings) replacePredecessor() {
+	const maximumRetryDelay = time.Second
+	supervisor.Connect(s.Chassis, fabric.CardMember(s.slot))
+	for delay := time.Millisecond; ; delay = min(delay+delay/4, maximumRetryDelay) {
+		if _, err := supervisor.LockDirectory(s.stateDirectory); err == nil {
+			return
+		}
+		time.Sleep(delay)
+	}
 }
 
 func (s processSettings) startExitNotifier() {
@@ -82,6 +97,11 @@ func newLinecardCommand() *cobra.Command {
 			Credentials:    settings.Credentials,
 			Logger:         settings.logger,
 			OnEthernet:     sync.OnceFunc(settings.startExitNotifier),
+			Predecessor:    settings.predecessor,
+			OnSuccession:   func() { go settings.replacePredecessor() },
+			StartSuccessor: func(channel *os.File) (*os.Process, error) {
+				return supervisor.StartSuccessor(settings.Chassis, fabric.CardMember(settings.slot), channel)
+			},
 		})
 	})
 }
@@ -114,13 +134,15 @@ func newProcessCommand(name, description string, getMember func(slot int) fabric
 		if member.IsProcessor() {
 			settings.startExitNotifier()
 		}
-		unlock, err := supervisor.LockDirectory(settings.stateDirectory)
-		if err != nil {
-			return err
+		if settings.predecessor = supervisor.OpenHandoverChannel(); settings.predecessor == nil {
+			unlock, err := supervisor.LockDirectory(settings.stateDirectory)
+			if err != nil {
+				return err
+			}
+			defer unlock()
+			settings.supervisorLink = supervisor.Connect(settings.Chassis, member)
 		}
-		defer unlock()
 		settings.logger.Info("process starting", "pid", os.Getpid(), "version", buildinfo.GetVersion())
-		settings.supervisorLink = supervisor.Connect(settings.Chassis, member)
 		err = run(command.Context(), settings)
 		if errors.Is(err, context.Canceled) {
 			return nil

@@ -23,6 +23,7 @@ func newUpgradeCommand() *cobra.Command {
 	}, runUpgrade, "Upgraded the router from %s to %s")
 	check := &cobra.Command{Use: "check FILE", Short: "Check that the router could be upgraded to an executable now"}
 	command.AddCommand(newExecutableCommand(check, nil, "The router can be upgraded from %s to %s"))
+	command.AddCommand(newUpgradeCardCommand())
 	return command
 }
 

@@ -16,10 +16,12 @@
 package linecard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +39,7 @@ import (
 	"nsfr/internal/linecard/relay"
 	"nsfr/internal/platform/collector"
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/platform/inherit"
 	"nsfr/internal/platform/kernelnet"
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/platform/wait"
@@ -55,14 +58,23 @@ type Options struct {
 	// OnEthernet is called whenever the card applies settings that give it an Ethernet interface. It may be nil.
 	// The kernel takes tens of milliseconds to release each packet socket of a process that has exited.
 	OnEthernet func()
+	// StartSuccessor, unless nil, starts a process that has channel as its Predecessor.
+	StartSuccessor func(channel *os.File) (*os.Process, error)
+	// Predecessor is nil, or the channel of the process whose work this one continues. OnSuccession is called once it does.
+	Predecessor  *os.File
+	OnSuccession func()
+
+	// replica is nil, or the FIB of the predecessor.
+	replica *fib.Replica
 }
 
-// card joins the components of a line card, except for its redundancy.Node.
+// card joins the components of a line card.
 type card struct {
 	*fastPath
 	slot       int
 	logger     *slog.Logger
 	endpoint   *fabric.Endpoint
+	node       *redundancy.Node
 	replica    *fib.Replica
 	server     *cardlink.Server
 	relay      *relay.Relay
@@ -73,6 +85,13 @@ type card struct {
 	kernelRoutesDue wait.Signal
 	// setStandbyTimeout is the node's method, which only the control loop may call.
 	setStandbyTimeout func(time.Duration)
+
+	// These belong to HandOver, which keeps handoverMutex if it succeeds. lifetime ends when the card begins to stop.
+	startSuccessor func(channel *os.File) (*os.Process, error)
+	stopFastPath   context.CancelFunc
+	lifetime       context.Context
+	handoverMutex  sync.Mutex
+	handedOver     chan struct{}
 
 	// The inputs of the control loop.
 	view           atomic.Pointer[redundancy.View]
@@ -90,46 +109,87 @@ type card struct {
 	portStates   []cardlink.PortState
 }
 
-// Run makes this process the line card in options.Slot until ctx is done. It
-// tunes the Go runtime of the whole process.
+// Run makes this process the line card in options.Slot until ctx is done. It tunes the Go runtime of the whole
+// process. The process must exit once it returns, since a handover leaves the card's sockets open and its goroutines blocked.
 func Run(ctx context.Context, options Options) error {
 	tuneRuntime(options.Logger)
 	failpoint.SetDirectory(options.StateDirectory)
-	c, err := openCard(options)
+	inherit.Enable()
+	group, groupContext := errgroup.WithContext(ctx)
+	c, err := startCard(options, func(c *card) { c.launchFastPath(groupContext, group) })
 	if err != nil {
 		return err
 	}
-	defer c.clearKernelAfter(options.Shutdown)
-	defer c.close()
-	node, err := redundancy.NewNode(redundancy.Options{
-		Endpoint: c.endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger, OnView: c.setView,
-		HeartbeatSender: c.heartbeats, ConfigHistory: options.ConfigHistory, JudgeStarvation: c.judgeStarvation,
-	})
-	if err != nil {
-		return err
-	}
-	c.setStandbyTimeout = node.SetStandbyTimeout
+	c.startSuccessor, c.lifetime, c.handedOver = options.StartSuccessor, groupContext, make(chan struct{})
 	serverOptions := api.ServerOptions{
 		Chassis: options.Chassis, Member: c.endpoint.Self(), Credentials: options.Credentials, Logger: options.Logger,
 		StateDirectory: options.StateDirectory,
 	}
-	stop := ctx
-	group, ctx := errgroup.WithContext(stop)
-	group.Go(func() error { return node.Run(ctx) })
-	group.Go(func() error { return api.Serve(ctx, serverOptions, api.NewCardHandler(c)) })
-	group.Go(func() error { return c.interfaces.Run(ctx) })
+	group.Go(func() error { return c.node.Run(groupContext) })
+	group.Go(func() error { return api.Serve(groupContext, serverOptions, api.NewCardHandler(c)) })
+	group.Go(func() error { return c.interfaces.Run(groupContext) })
 	group.Go(func() error {
-		c.maintainKernelRoutes(ctx)
+		c.maintainKernelRoutes(groupContext)
 		return nil
 	})
-	realTimeCPU := scheduling.SelectCPU(int(c.endpoint.Self()))
-	c.startFastPath(ctx, group, realTimeCPU, func(threadID int) { lowerSlowPathPriority(threadID, options.Logger) })
-	c.runControlLoop(ctx)
-	if stop.Err() != nil { // Otherwise the card has failed, which its neighbors must count against the link.
-		<-c.stopped
-		c.engine.SignalStop()
+	result := make(chan error, 1)
+	go func() {
+		c.runControlLoop(groupContext)
+		c.handoverMutex.Lock() // After a handover, the neighbors must be told nothing.
+		if ctx.Err() != nil {  // Otherwise the card has failed, which its neighbors must count against the link.
+			<-c.stopped
+			c.engine.SignalStop()
+		}
+		err := group.Wait()
+		c.close()
+		c.clearKernelAfter(options.Shutdown)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-c.handedOver:
+		return nil
 	}
-	return group.Wait()
+}
+
+// startCard opens or inherits the card, and calls startFastPath.
+func startCard(options Options, startFastPath func(*card)) (*card, error) {
+	if options.Predecessor != nil {
+		return inheritCard(options, startFastPath)
+	}
+	c, err := openCard(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.openNode(options, redundancy.View{}); err != nil {
+		c.close()
+		return nil, err
+	}
+	startFastPath(c)
+	return c, nil
+}
+
+func (c *card) openNode(options Options, inheritedView redundancy.View) (err error) {
+	c.node, err = redundancy.NewNode(redundancy.Options{
+		Endpoint: c.endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger, OnView: c.setView,
+		HeartbeatSender: c.heartbeats, ConfigHistory: options.ConfigHistory, JudgeStarvation: c.judgeStarvation, InheritedView: inheritedView,
+	})
+	if err == nil {
+		c.setStandbyTimeout = c.node.SetStandbyTimeout
+	}
+	return err
+}
+
+// launchFastPath returns once the fast path runs.
+func (c *card) launchFastPath(ctx context.Context, group *errgroup.Group) {
+	ctx, c.stopFastPath = context.WithCancel(ctx)
+	started := make(chan struct{})
+	c.startFastPath(ctx, group, scheduling.SelectCPU(int(c.endpoint.Self())), func(threadID int) {
+		close(started)
+		lowerSlowPathPriority(threadID, c.logger)
+	})
+	<-started
 }
 
 func openCard(options Options) (*card, error) {
@@ -139,7 +199,7 @@ func openCard(options Options) (*card, error) {
 		return nil, err
 	}
 	c := &card{
-		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: fib.NewReplica(),
+		slot: options.Slot, logger: options.Logger, endpoint: endpoint, replica: cmp.Or(options.replica, fib.NewReplica()),
 		relay: relay.New(endpoint, options.Logger), wakeup: wait.NewSignal(), kernelRoutesDue: wait.NewSignal(),
 		availability: availability{reason: reasonStarting}, setStandbyTimeout: func(time.Duration) {},
 	}

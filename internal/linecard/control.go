@@ -60,17 +60,22 @@ func (c *card) runControlLoop(ctx context.Context) {
 		case <-c.replica.DynamicNextHopsChanged():
 		case <-deadline:
 		}
-		c.mutex.Lock()
-		now, settings := monotonic.Now(), c.settings.Load()
-		next := c.updateAvailability(settings != nil, now)
-		c.applyAttachedHosts(settings)
-		next = monotonic.GetEarlierDeadline(next, c.applySettings(settings, now))
-		next = monotonic.GetEarlierDeadline(next, c.updatePortStates(now))
-		c.mutex.Unlock()
-		if deadline = nil; next != 0 {
+		deadline = nil
+		if next := c.updateControl(); next != 0 {
 			deadline = time.After(next.Sub(monotonic.Now()))
 		}
 	}
+}
+
+// updateControl is one iteration of the control loop. It returns the time of the next, or zero.
+func (c *card) updateControl() monotonic.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, settings := monotonic.Now(), c.settings.Load()
+	next := c.updateAvailability(settings != nil, now)
+	c.applyAttachedHosts(settings)
+	next = monotonic.GetEarlierDeadline(next, c.applySettings(settings, now))
+	return monotonic.GetEarlierDeadline(next, c.updatePortStates(now))
 }
 
 func (c *card) readAvailabilityInput(hasSettings bool) availabilityInput {

@@ -38,7 +38,7 @@ type circuits struct {
 type circuit struct {
 	machine adjacency.Machine
 	// connection is nil on a GRE port, and while deviceIndex is 0.
-	connection  *packetsocket.LLCConn
+	connection  *packetsocket.LLCConn `handover:"-"`
 	deviceIndex int
 	// linkLocal is the IPv6 address of that device, if it has one.
 	linkLocal   netip.Addr
@@ -99,7 +99,7 @@ func (c *card) openCircuit(id route.PortID, current *circuit, deviceIndex int) (
 	if !current.isEthernet {
 		c.circuits.startTunnel.Do(func() { go c.serveTunnels() })
 	}
-	if deviceIndex == current.deviceIndex {
+	if deviceIndex == current.deviceIndex && (deviceIndex == 0 || current.connection != nil) { // An inherited circuit has no socket.
 		return nil
 	}
 	if connection := current.connection; connection != nil {

@@ -26,13 +26,13 @@ type path struct {
 	// transport is zero if the port runs no such session.
 	transport config.Transport
 	// session is nil if transport is zero or could not be opened.
-	session *bfd.Session
+	session *bfd.Session `handover:"-"`
 	mode    bfd.Mode
 	// deviceIndex is 0, or that of the Ethernet device to which session is restricted.
 	deviceIndex int
 	// failed passes a BFD failure to forwarding within the fast path. It stays with
 	// the session if that moves to the other family.
-	failed *atomic.Bool
+	failed *atomic.Bool `handover:"-"`
 	damper pathDamper
 	echo   echoMonitor
 	// startDeadline is bfdStartTimeout after a neighbor was last seen to restart.

@@ -21,7 +21,7 @@ import (
 
 // port is one of the card's own ports.
 type port struct {
-	cardlink.Port
+	cardlink.Port `handover:"-"`
 	// paths holds a BFD session for each family. A family without an informative
 	// one depends on the other's.
 	paths [route.FamilyCount]path

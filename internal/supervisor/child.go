@@ -68,6 +68,10 @@ type child struct {
 	// linkedPID is the process whose link is open, or 0.
 	linkedPID      atomic.Int32
 	heartbeatCount atomic.Uint64
+	// successorPID is 0, or a running successor that has yet to be adopted. adoptedPID is the latest that has been.
+	successorPID, adoptedPID atomic.Int32
+	// handoverChannel is set in the child that starts a successor.
+	handoverChannel *os.File
 }
 
 func newChild(options Options, files StartupFiles, member fabric.Member) *child {
@@ -100,6 +104,9 @@ func (c *child) supervise(ctx, processContext context.Context) {
 			_ = wait.Sleep(ctx, delay)
 		}
 	}
+	if c.findSuccessor() != 0 {
+		c.adopt(ctx, processContext)
+	}
 }
 
 // waitForLink reports whether a process that is already running connects within linkTimeout.
@@ -114,7 +121,10 @@ func (c *child) waitForLink() bool {
 // reports whether there was one. Its link identifies a process whose directory is gone.
 func (c *child) adopt(ctx, processContext context.Context) bool {
 	pid, isRunning := int(c.linkedPID.Load()), true
-	if pid == 0 {
+	if successor := c.findSuccessor(); successor != 0 {
+		pid = successor
+		c.followSuccessor(pid)
+	} else if pid == 0 {
 		pid, isRunning = FindProcess(c.directory)
 	}
 	if !isRunning {
@@ -126,6 +136,7 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 	}
 	defer process.close()
 	if process.waitForExit(0) {
+		reapProcess(pid) // It may be a successor.
 		return false
 	}
 	c.logger.Info("process adopted", "pid", pid)
@@ -142,7 +153,7 @@ func (c *child) adopt(ctx, processContext context.Context) bool {
 		if vote, err := redundancy.ReadVote(c.directory); err == nil {
 			c.ownVote, c.voteAtExit = &vote, &vote
 		}
-		c.logger.Warn("process exited", "pid", pid, "status", "unknown for an adopted process", "directory", c.directory)
+		c.logExit(pid, "unknown for an adopted process")
 	}
 	return true
 }
@@ -177,7 +188,7 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 	}
 	err = command.Wait()
 	if ctx.Err() == nil {
-		c.logger.Warn("process exited", "pid", command.Process.Pid, "status", command.ProcessState.String(), "directory", c.directory)
+		c.logExit(command.Process.Pid, command.ProcessState.String())
 		c.voteAtExit = nil
 		if vote, err := redundancy.ReadVote(c.directory); err == nil {
 			c.voteAtExit = &vote
@@ -190,7 +201,15 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 	if hasFailed && ctx.Err() == nil {
 		c.reportExit(ctx, command.Process.Pid, new(exitError.Sys().(syscall.WaitStatus)), c.output)
 	}
-	return wasKilled || time.Since(startTime) >= stableUptime
+	return wasKilled || time.Since(startTime) >= stableUptime || c.findSuccessor() != 0
+}
+
+func (c *child) logExit(pid int, status string) {
+	if successor := c.findSuccessor(); successor != 0 {
+		c.logger.Info("process exited, and has a successor", "pid", pid, "status", status, "successor_pid", successor)
+	} else {
+		c.logger.Warn("process exited", "pid", pid, "status", status, "directory", c.directory)
+	}
 }
 
 // forkMutex serializes the forks, since each concurrent one would leave a thread behind.
@@ -233,6 +252,9 @@ func (c *child) start(history redundancy.ConfigHistory) (*exec.Cmd, error) {
 	}
 	if c.output, err = crashreport.AttachOutput(command); err != nil {
 		c.logger.Warn("a crash report of the process will have no stack", "error", err)
+	}
+	if c.handoverChannel != nil {
+		passHandoverChannel(command, c.handoverChannel)
 	}
 	command.Stdout, command.Stderr = log, log
 	forkMutex.Lock()

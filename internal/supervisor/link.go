@@ -12,6 +12,7 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
+	"nsfr/internal/platform/inherit"
 )
 
 const (
@@ -105,10 +106,20 @@ func serveLink(connection *net.UnixConn, children []*child) {
 		return
 	}
 	heartbeat := make([]byte, 1)
-	if _, err := io.ReadFull(connection, heartbeat); err != nil || int(heartbeat[0]) >= len(children) {
+	rights, err := inherit.ReadRights(connection, heartbeat, 1)
+	var channel *os.File
+	if len(rights) > 0 {
+		channel = os.NewFile(uintptr(rights[0]), "handover")
+		defer channel.Close()
+	}
+	if err != nil || int(heartbeat[0]) >= len(children) {
 		return
 	}
 	child := children[heartbeat[0]]
+	if channel != nil {
+		child.serveSuccessor(connection, int(peer.Pid), channel)
+		return
+	}
 	defer child.linkedPID.CompareAndSwap(peer.Pid, 0)
 	for err == nil {
 		child.linkedPID.CompareAndSwap(0, peer.Pid) // A duplicate that fails to start must not displace the running process.

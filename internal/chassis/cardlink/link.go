@@ -286,6 +286,8 @@ func (l *link) applyReport(frameType fabric.FrameType, payload []byte) (err erro
 			return err
 		}
 		offer(l.programmer.pdus, pdu)
+	case frameDrainRelays:
+		return drainRelays(l.programmer.endpoint, payload)
 	case frameRetained:
 		var retained Retained
 		if err := json.Unmarshal(payload, &retained); err != nil {

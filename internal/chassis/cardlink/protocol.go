@@ -66,7 +66,8 @@ const (
 	frameJournalStart
 	// framePauses has the total duration of the card's pauses as JSON. The processor echoes it.
 	framePauses
-	framePDU // port ID and IS-IS PDU, in both directions
+	framePDU         // port ID and IS-IS PDU, in both directions
+	frameDrainRelays // []ConnectionID in binary, from a card
 )
 
 const sequenceSize = 8

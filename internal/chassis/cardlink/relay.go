@@ -154,6 +154,9 @@ func NewRelayConn(connection net.Conn, endpoint *fabric.Endpoint, card fabric.Me
 	resumable.resume = func(ctx context.Context, inputOffset uint64) (net.Conn, RelayStatus, error) {
 		return SendRelayRequest(ctx, endpoint, card, RelayRequest{Epoch: request.Epoch, Neighbor: request.Neighbor, Action: RelayResume, ID: status.ID, InputOffset: inputOffset})
 	}
+	key := relayKey{endpoint, status.ID}
+	openRelays.Store(key, resumable)
+	context.AfterFunc(resumable.ctx, func() { openRelays.CompareAndDelete(key, resumable) })
 	return &RelayConn{Conn: resumable, resumable: resumable, Status: status, endpoint: endpoint, card: card, request: request}
 }
 
@@ -187,9 +190,13 @@ func (c *RelayConn) Terminate(notification []byte) error {
 	return err
 }
 
-// CallRelay sends card a request that starts no relay, and returns the answer.
+// CallRelay sends card a request that starts no relay, and returns the answer. It repeats a request
+// whose connection ends without one, because the card may have handed over to a successor.
 func CallRelay(ctx context.Context, endpoint *fabric.Endpoint, card fabric.Member, request RelayRequest) (RelayStatus, error) {
 	connection, status, err := SendRelayRequest(ctx, endpoint, card, request)
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		connection, status, err = SendRelayRequest(ctx, endpoint, card, request)
+	}
 	if err == nil {
 		_ = tcp.Unwrap(connection).Close() // The answer is complete.
 	}

@@ -56,6 +56,8 @@ type resumableConn struct {
 	output     []byte
 	outputEnd  uint64
 	resendSize uint64
+	// drainEnd is replaced while drain has ended the output of the current connection, and otherwise nil.
+	drainEnd <-chan struct{}
 
 	mutex   sync.Mutex
 	current net.Conn
@@ -108,13 +110,22 @@ func (c *resumableConn) checkForBreak() {
 	}
 	defer c.scheduleBreakCheck()
 	defer c.readMutex.Unlock()
-	if c.readError != nil || !tcp.HasEnded(c.socket) {
-		return
+	if c.readError == nil && tcp.HasEnded(c.socket) {
+		c.replaceAfterInput()
 	}
+}
+
+// replaceAfterInput moves the rest of the input to drained, and then resumes the relay. It gives
+// up if the card has not closed the connection within breakCheckInterval. It requires readMutex.
+func (c *resumableConn) replaceAfterInput() {
 	broken, _ := c.getCurrent()
-	_ = broken.SetReadDeadline(time.Time{}) // A failure shows in ReadFrom.
+	_ = broken.SetReadDeadline(time.Now().Add(breakCheckInterval)) // A failure shows in ReadFrom.
 	count, err := c.drained.ReadFrom(broken)
-	if c.inputOffset.Add(uint64(count)); !c.replaceConnection(broken) {
+	if c.inputOffset.Add(uint64(count)); errors.Is(err, os.ErrDeadlineExceeded) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		_ = broken.SetReadDeadline(c.readDeadline)
+	} else if !c.replaceConnection(broken) {
 		c.readError = cmp.Or(err, io.EOF)
 	}
 }
@@ -155,7 +166,7 @@ func (c *resumableConn) replaceConnection(broken net.Conn) bool {
 	resumed := WrapRelaySocket(next)
 	_ = resumed.SetReadDeadline(c.readDeadline) // A failure shows in the next Read, as do those of the writes.
 	close(c.replaced)
-	c.socket, c.current, c.replaced = next, resumed, make(chan struct{})
+	c.socket, c.current, c.replaced, c.drainEnd = next, resumed, make(chan struct{}), nil
 	go func() {
 		defer c.writeMutex.Unlock()
 		for offset := status.OutputOffset; offset < c.outputEnd; {
@@ -169,7 +180,9 @@ func (c *resumableConn) replaceConnection(broken net.Conn) bool {
 }
 
 func (c *resumableConn) Write(data []byte) (int, error) {
-	c.writeMutex.Lock()
+	if !c.lockForWrite() {
+		return 0, net.ErrClosed
+	}
 	c.recordOutput(data)
 	current, replaced := c.getCurrent()
 	count, err := current.Write(data)

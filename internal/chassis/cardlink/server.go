@@ -80,6 +80,9 @@ type Server struct {
 	changed chan struct{} // Closed and replaced when epoch or live changes.
 	// current is the only connection that may program the replica, or nil.
 	current net.Conn
+	// stream is the latest that has been synchronized. transfer is nil except during a handover.
+	stream   *serverStream
+	transfer *Transfer
 	// hasCandidate is the argument of SetCandidate.
 	hasCandidate bool
 	// attachedEpoch is that of the latest current connection.

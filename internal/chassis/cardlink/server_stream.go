@@ -152,7 +152,7 @@ func (s *serverStream) synchronize(position fib.Position, move func() error) err
 		if err := move(); err != nil {
 			return err
 		}
-		s.synchronized, s.sequence = true, position.Sequence
+		s.synchronized, s.sequence, s.server.stream = true, position.Sequence, s
 		s.pauses.update(time.Now())
 		s.server.sequence.Store(s.sequence)
 		s.server.journal, s.nextJournal = s.nextJournal, nil
@@ -169,13 +169,17 @@ func (s *serverStream) applySettings(payload []byte) error {
 		return fmt.Errorf("decode settings: %w", err)
 	}
 	return s.server.runIfCurrent(s.connection, func() error {
-		s.server.settings = &settings
-		s.server.options.Replica.SetNeighborPorts(settings.mapNeighborPorts())
-		s.server.options.Replica.SetBasePorts(MapBasePorts(settings.Ports))
-		s.server.settingsDigest = hashSettings(payload)
-		s.server.options.Configure(settings)
+		s.server.setSettings(&settings, hashSettings(payload))
 		return nil
 	})
+}
+
+// setSettings requires mutex.
+func (s *Server) setSettings(settings *Settings, digest uint64) {
+	s.settings, s.settingsDigest = settings, digest
+	s.options.Replica.SetNeighborPorts(settings.mapNeighborPorts())
+	s.options.Replica.SetBasePorts(MapBasePorts(settings.Ports))
+	s.options.Configure(*settings)
 }
 
 func (s *serverStream) applyInputDelay(payload []byte) error {
@@ -203,6 +207,7 @@ func (s *serverStream) applyBatch(frameType fabric.FrameType, payload []byte) er
 		}
 		s.sequence = sequence
 		s.server.sequence.Store(sequence)
+		s.server.transfer.recordBatch(frameType, payload)
 		if frameType == frameRouteBatch && s.server.journal != nil {
 			s.server.journal.append(bytes.Clone(payload), maxCardJournalSize)
 		}

@@ -113,6 +113,7 @@ type Machine struct {
 	config   configState
 	vacancy  vacancyState
 	silence  silenceState
+	handover handoverState
 }
 
 // New returns the machine of a process that starts at time 0 with the record
@@ -166,7 +167,7 @@ func (m *Machine) Receive(from fabric.Member, message *Message) {
 		sender.busyDeadline = m.getBusyDeadline(message)
 	}
 	sender.State, sender.stamp, sender.vacancy = message.State, message.Stamp, message.Vacancy
-	sender.reachable, sender.heard = true, true
+	sender.reachable, sender.heard, m.handover.returnDeadlines[from] = true, true, 0
 	sender.replyDue = sender.replyDue || message.ReplyRequested
 	if message.Echo.Incarnation == m.incarnation {
 		sender.echoTime = message.Echo.Time
@@ -334,8 +335,8 @@ func (m *Machine) GetState() State {
 	state := State{
 		Record: m.record, Health: m.health, Role: m.role, Cause: m.cause, DiskFailed: m.diskFailed, Unbound: m.isUnbound(),
 		EpochDurable: m.durable.Epoch == m.record.Epoch, VersionDurable: m.durable.Version == m.record.Version,
-		HasIncumbent: m.hasIncumbent(), Reachable: m.getReachable(), Claim: m.election.claim, StandbyTimeout: m.standbyTimeout,
-		Starvation: m.starvation, Preempts: m.preempts(), Suspicion: m.silence.suspicion,
+		HasIncumbent: m.hasIncumbent(), Reachable: m.getReachable() | m.getReturning(), Claim: m.election.claim,
+		StandbyTimeout: m.standbyTimeout, Starvation: m.starvation, Preempts: m.preempts(), Suspicion: m.silence.suspicion,
 	}
 	if m.role == RoleActive {
 		state.SilenceTimeout = m.silence.timeout

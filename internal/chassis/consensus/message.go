@@ -102,7 +102,7 @@ type State struct {
 	// Unbound is the pre-vote: the process has learned, and follows neither an
 	// active processor nor a candidate.
 	Unbound bool
-	// Reachable holds the process and those that it exchanges heartbeats with.
+	// Reachable holds the process and those that it exchanges heartbeats with, or expects after a handover.
 	Reachable fabric.MemberSet
 	// Capable holds those processors in Reachable that hold the config and could
 	// serve most of the cards.
@@ -153,6 +153,8 @@ type Message struct {
 	Vacancy time.Duration
 	// Busy is the sender's argument of SetBusy. A change causes no message.
 	Busy bool
+	// HasHandedOver is set in the last message of a card whose successor is about to connect.
+	HasHandedOver bool
 	// Starved holds the members of Reachable that lack CPU time. Only the transport sets and reads it.
 	Starved fabric.MemberSet
 }

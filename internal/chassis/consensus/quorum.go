@@ -37,9 +37,9 @@ func (m *Machine) hasMajority(round Round, condition func(State) bool) bool {
 }
 
 // mayReachMajority reports whether a majority remains of the reachable voters that
-// satisfy condition or have not answered round. An old state is no refusal.
+// satisfy condition or have not answered round. An old state is no refusal, nor is a handover.
 func (m *Machine) mayReachMajority(round Round, condition func(State) bool) bool {
-	count := 0
+	count := m.getReturning().Len()
 	for member := range m.getReachable().All() {
 		state, _ := m.GetMemberState(member)
 		if state.Role != RoleLearning && (condition(state) || member != m.self && !m.peers[member].hasAnswered(round)) {

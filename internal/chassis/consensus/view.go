@@ -19,7 +19,7 @@ type View struct {
 	// HasCandidate is set while no processor is live, and a reachable one could be elected.
 	HasCandidate bool
 	// Reachable holds this process and every process that it exchanges
-	// heartbeats with.
+	// heartbeats with, or did until a handover (handover.go).
 	Reachable fabric.MemberSet
 	// ReachableByCards is the union of the Reachable sets of the reachable cards.
 	// A card that is only in this set still runs and forwards.
@@ -32,7 +32,10 @@ type View struct {
 
 // GetView returns the current view.
 func (m *Machine) GetView() View {
-	view := View{Reachable: m.getReachable(), ConfigRevision: m.record.Version.Snapshot.Revision}
+	returning := m.getReturning()
+	view := View{
+		Reachable: m.getReachable() | returning, ReachableByCards: returning &^ processors, ConfigRevision: m.record.Version.Snapshot.Revision,
+	}
 	for index := range m.peers {
 		view.ProcessorLiveElsewhere = view.ProcessorLiveElsewhere || m.peers[index].HasIncumbent
 		if !fabric.Member(index).IsProcessor() {
@@ -41,7 +44,7 @@ func (m *Machine) GetView() View {
 	}
 	view.CutOff = !m.self.IsProcessor() && m.isCutOff(view.Reachable)
 	if m.role != RoleLearning {
-		view.Learned, view.Epoch, view.ProcessorLive = true, m.record.Epoch, m.hasIncumbent()
+		view.Learned, view.Epoch, view.ProcessorLive = true, m.record.Epoch, m.hasIncumbent() || m.awaitsIncumbent()
 		view.HasCandidate = !view.ProcessorLive && view.Reachable.Len() >= m.quorums.Majority && (m.isElectable(0) || m.isElectable(1))
 	}
 	return view

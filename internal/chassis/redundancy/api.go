@@ -38,6 +38,8 @@ type Options struct {
 	// before the node votes for a new epoch, so a card fences the previous epoch
 	// in it. It runs under the node's lock: it must not block or call the node.
 	OnView func(View)
+	// InheritedView is zero, except in the successor of a card, which has applied it already.
+	InheritedView View
 	// HeartbeatSender, if set, keeps the links open while this process waits for a CPU.
 	HeartbeatSender *heartbeat.Sender
 	// AnnouncesExit is set if the process exits after Run. Its links close before the

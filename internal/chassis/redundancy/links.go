@@ -106,6 +106,9 @@ func (n *Node) serveLink(connection net.Conn, member fabric.Member) {
 				n.logger.Debug("fabric connection closed", "peer", member, "error", err)
 				n.closeLink(member)
 				n.machine.Disconnect(member)
+			case message.HasHandedOver:
+				n.closeLink(member)
+				n.machine.ReportHandover(member)
 			default:
 				current.notifierID = notifierID
 				current.starvedMembers, current.runningMembers = message.Starved, message.Reachable&^message.Starved

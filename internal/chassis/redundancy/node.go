@@ -96,6 +96,8 @@ func NewNode(options Options) (*Node, error) {
 	node.voteFile = voteFile
 	node.machine = consensus.New(node.endpoint.Self(), node.endpoint.MemberCount(), rand.Uint64()|1, record)
 	node.machine.LearnRecord(options.ConfigHistory.KnownRecord)
+	node.machine.InheritView(options.InheritedView)
+	node.view = options.InheritedView
 	if node.endpoint.Self().IsProcessor() {
 		if err := node.openProcessorState(directory, record); err != nil {
 			return nil, err

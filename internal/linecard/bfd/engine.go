@@ -37,6 +37,7 @@ type Engine struct {
 	sessions    []*Session
 	key         discriminatorKey
 	unconnected map[netip.AddrPort]*udpbatch.Conn
+	isSuspended bool
 }
 
 // sessionSet is the copy of an engine's sessions that cycles use.
@@ -44,6 +45,8 @@ type sessionSet struct {
 	sessions    []*Session
 	timers      []*transmitTimer
 	unconnected []endpointSessions
+	// isSuspended leaves the received packets to a successor.
+	isSuspended bool
 }
 
 // NewEngine returns an Engine without sessions. Its owner calls RunCycle,
@@ -102,7 +105,7 @@ func (e *Engine) listSessions() []*Session {
 
 // publishSessions returns once cycles use only the current sessions. The caller holds mutex.
 func (e *Engine) publishSessions() {
-	active := &sessionSet{sessions: slices.Clone(e.sessions), unconnected: e.listUnconnectedSockets()}
+	active := &sessionSet{sessions: slices.Clone(e.sessions), unconnected: e.listUnconnectedSockets(), isSuspended: e.isSuspended}
 	for _, session := range e.sessions {
 		active.timers = append(active.timers, &session.timer)
 	}

@@ -23,18 +23,18 @@ type SessionConfig struct {
 	// OnChange, if not nil, is called by Engine.ReportChanges with the latest status
 	// after State, RemoteState, Failed, IsNeighborHeard or FailureCount has changed.
 	// It may call methods of the engine and its sessions, and must not block.
-	OnChange func(Status)
+	OnChange func(Status) `handover:"-"`
 	// PathFailed, if not nil, follows Status.HasPathFailed. The cycle itself sets
 	// it, so forwarding reacts without waiting for any goroutine.
-	PathFailed *atomic.Bool
+	PathFailed *atomic.Bool `handover:"-"`
 }
 
 // Session is a running BFD session. Its setters take effect in the next cycle,
 // which they request.
 type Session struct {
-	engine *Engine
-	config SessionConfig
-	sessionSockets
+	engine         *Engine `handover:"-"`
+	config         SessionConfig
+	sessionSockets `handover:"-"`
 	// remoteAddress has no zone. Until a socket is connected, it may receive from others.
 	remoteAddress netip.Addr
 

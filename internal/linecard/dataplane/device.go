@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nsfr/internal/platform/inherit"
 	"nsfr/internal/wire/packet"
 )
 
@@ -20,6 +21,10 @@ type device int
 
 // openDevice opens the TUN device name. If it does not exist and mayCreate is set, it creates it.
 func openDevice(name string, mayCreate bool) (device, error) {
+	if descriptor, isInherited := inherit.Take("tun " + name); isInherited {
+		inherit.Offer("tun "+name, descriptor)
+		return device(descriptor), nil
+	}
 	if !mayCreate {
 		if _, err := net.InterfaceByName(name); err != nil {
 			return 0, fmt.Errorf("open TUN device %q, which was deleted: %w", name, err)
@@ -32,6 +37,7 @@ func openDevice(name string, mayCreate bool) (device, error) {
 	if err := device(descriptor).configure(name); err != nil {
 		return 0, fmt.Errorf("configure TUN device %q: %w", name, errors.Join(err, unix.Close(descriptor)))
 	}
+	inherit.Offer("tun "+name, descriptor)
 	return device(descriptor), nil
 }
 
@@ -61,7 +67,10 @@ func (d device) isDeleted() bool {
 }
 
 // Close implements io.Closer.
-func (d device) Close() error { return unix.Close(int(d)) }
+func (d device) Close() error {
+	inherit.Withdraw(int(d))
+	return unix.Close(int(d))
+}
 
 // transfer makes the raw system call trap, which is read or write.
 func (d device) transfer(trap uintptr, data []byte) (int, unix.Errno) {

@@ -29,50 +29,56 @@ const (
 // connection is a neighbor's TCP connection. It can outlive its attachment to a
 // processor. Its methods ignore errors that only mean that a side is already closed.
 //
+// A handover copies each field that lacks the tag handover:"-" (suspension.go).
+//
 // Locks are acquired in this order: writeMutex, Relay.mutex, mutex, neighborHistory.mutex.
 type connection struct {
 	id             cardlink.ConnectionID
 	neighbor       Neighbor
-	neighborSide   tcp.Conn
-	neighborWriter io.Writer
+	neighborSide   tcp.Conn  `handover:"-"`
+	neighborWriter io.Writer `handover:"-"`
 	// isReused is set if an earlier connection had the socket.
 	isReused bool
 	// ctx ends when the neighbor's side is closed.
-	ctx     context.Context
-	cancel  context.CancelFunc
+	ctx     context.Context    `handover:"-"`
+	cancel  context.CancelFunc `handover:"-"`
 	isPaced atomic.Bool
 	// configured holds the neighbor's current settings, which are zero if it was removed.
-	configured atomic.Pointer[Neighbor]
+	configured atomic.Pointer[Neighbor] `handover:"-"`
 	// windowBytesPerSecond is the rate that sized the receive window, or 0. Relay.mutex guards it.
 	windowBytesPerSecond int
-	// startConnection sets these five, which belong to the Relay.
-	endpoint        *fabric.Endpoint
-	history         *neighborHistory
-	isLiveElsewhere *atomic.Bool
-	succession      *atomic.Pointer[succession]
-	lastInputTime   *atomic.Pointer[time.Time]
+	// bindConnection sets these six, which belong to the Relay.
+	revocationCount *atomic.Int32               `handover:"-"`
+	endpoint        *fabric.Endpoint            `handover:"-"`
+	history         *neighborHistory            `handover:"-"`
+	isLiveElsewhere *atomic.Bool                `handover:"-"`
+	succession      *atomic.Pointer[succession] `handover:"-"`
+	lastInputTime   *atomic.Pointer[time.Time]  `handover:"-"`
 	readAhead       readAhead
 	// isDeliveryStalled is set while a required NOTIFICATION no longer delays a dial. wakeDials follows each change.
 	isDeliveryStalled atomic.Bool
-	wakeDials         func()
+	wakeDials         func() `handover:"-"`
 	// tryRevocation is Relay.revokeRoutes for the neighbor.
-	tryRevocation func(context.Context, *cardlink.SessionParameters) (isDone bool)
+	tryRevocation func(context.Context, *cardlink.SessionParameters) (isDone bool) `handover:"-"`
 
 	// writeMutex is held while messages are written to the neighbor.
 	writeMutex    sync.Mutex
 	lastWriteTime time.Time
-	// unfinishedMessage is the rest of a message whose write terminate has interrupted.
-	unfinishedMessage []byte
+	// unsent is the output that terminate or a suspension has interrupted. Its first unfinishedSize bytes complete a message.
+	unsent         []byte
+	unfinishedSize int
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
 	// attached is nil between two processors, and after terminate.
-	attached *attachment
+	attached *attachment `handover:"-"`
 	// epoch is that of the latest attachment, which a reoffered socket had as another connection.
 	epoch fabric.Epoch
-	// changed is signaled when attached or isEnding changes.
-	changed  *sync.Cond
+	// changed is signaled when attached, isEnding or isSuspended changes.
+	changed  *sync.Cond `handover:"-"`
 	isEnding bool
+	// isSuspended keeps relayInput from a read. isReading is set from the start of one until input has its bytes.
+	isSuspended, isReading bool
 	// isDeliveryRequired is requiresDelivery of the NOTIFICATION that ends the connection.
 	isDeliveryRequired bool
 	input              inputLog
@@ -86,8 +92,8 @@ type connection struct {
 	parameters     *cardlink.SessionParameters
 	// lastAcceptTime is when a processor last sent a message.
 	lastAcceptTime time.Time
-	handover       handover
-	silence        silence
+	handover       handover `handover:"-"`
+	silence        silence  `handover:"-"`
 	// settingsDeadline is zero until endWithoutProcessor, and bounds its wait for the settings of a commit.
 	settingsDeadline time.Time
 }
@@ -108,10 +114,15 @@ func newAttachment(processorSide net.Conn) *attachment {
 }
 
 func newConnection(neighbor Neighbor, neighborSide tcp.Conn) *connection {
-	c := &connection{id: cardlink.ConnectionID(rand.Uint64() | 1), neighbor: neighbor, neighborSide: neighborSide, neighborWriter: tcp.WrapRaw(neighborSide)}
+	c := &connection{id: cardlink.ConnectionID(rand.Uint64() | 1), neighbor: neighbor}
+	c.setSocket(neighborSide)
+	return c
+}
+
+func (c *connection) setSocket(neighborSide tcp.Conn) {
+	c.neighborSide, c.neighborWriter = neighborSide, tcp.WrapRaw(neighborSide)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.changed = sync.NewCond(&c.mutex)
-	return c
 }
 
 // startConnection relays c to the processor of owner, or holds it for the next one if that is not live.
@@ -127,8 +138,19 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	}
 	c.attached, c.epoch = newAttachment(processorSide), owner.epoch
 	close(c.attached.ready)
+	r.bindConnection(c)
+	if r.anchoredElsewhere[c.neighbor.Address] || r.reconfigure(c) != nil {
+		c.abort()
+		return
+	}
+	go c.relayOutput(c.attached)
+	r.runConnection(c)
+}
+
+// bindConnection gives c its references to r. It requires mutex.
+func (r *Relay) bindConnection(c *connection) {
 	c.history, c.isLiveElsewhere, c.succession = r.getHistory(c.neighbor.Address), &r.isLiveElsewhere, &r.succession
-	c.endpoint, c.lastInputTime = r.endpoint, &r.lastInputTime
+	c.endpoint, c.lastInputTime, c.revocationCount = r.endpoint, &r.lastInputTime, &r.revocationCount
 	c.wakeDials = func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -138,12 +160,11 @@ func (r *Relay) startConnection(owner *term, c *connection, processorSide net.Co
 	c.tryRevocation = func(ctx context.Context, parameters *cardlink.SessionParameters) bool {
 		return r.revokeRoutes(ctx, neighbor, parameters)
 	}
-	if r.anchoredElsewhere[neighbor.Address] || r.reconfigure(c) != nil {
-		c.abort()
-		return
-	}
+}
+
+// runConnection lists c, and relays its input until it ends. It requires mutex.
+func (r *Relay) runConnection(c *connection) {
 	r.connections[c.id] = c
-	go c.relayOutput(c.attached)
 	go func() {
 		c.relayInput(r.newInputPacing(c))
 		var next *connection
@@ -325,7 +346,8 @@ func (c *connection) finishTermination(notification []byte) {
 	defer c.writeMutex.Unlock()
 	_ = c.neighborSide.SetWriteDeadline(time.Time{})
 	_ = configureConn(c.neighborSide, socket.releaseSendBuffer)
-	_, _ = c.neighborSide.Write(append(c.unfinishedMessage, notification...))
+	_, _ = c.neighborSide.Write(append(c.unsent[:c.unfinishedSize], notification...))
+	c.unsent, c.unfinishedSize = nil, 0
 	_ = c.neighborSide.CloseWrite()
 }
 

@@ -31,15 +31,15 @@ type neighborHistory struct {
 
 	mutex sync.Mutex
 	// established is the latest established connection, or nil after its end. mayRestart outlasts it.
-	established *connection
+	established *connection `handover:"-"`
 	mayRestart  bool
 	// retainingNeighbor is set from a reset by the card that makes the neighbor retain routes, until the next establishment.
 	retainingNeighbor *retainingNeighbor
 	// hasNeighborEndedSession is that of cardlink.Inspection.
 	hasNeighborEndedSession bool
 	// dialContext ends, and is replaced, when a connection is established.
-	dialContext context.Context
-	cancelDials context.CancelFunc
+	dialContext context.Context    `handover:"-"`
+	cancelDials context.CancelFunc `handover:"-"`
 	// resetIDs lists the latest connections that the card has reset while they were open.
 	resetIDs []cardlink.ConnectionID
 	// closes lists the latest connections whose input has ended.
@@ -48,7 +48,7 @@ type neighborHistory struct {
 	timedOutID      cardlink.ConnectionID
 	bfdFailureCount uint64
 	// inspectBFDFailure waits for the fields that describe the latest failure.
-	inspectBFDFailure func() cardlink.Inspection
+	inspectBFDFailure func() cardlink.Inspection `handover:"-"`
 	// inspectionCount counts the failures that are being examined.
 	inspectionCount atomic.Int32
 }

@@ -15,7 +15,11 @@ func (c *connection) relayInput(pacing readPacing) {
 	defer buffer.Release()
 	for isRelaying := true; isRelaying; {
 		space := buffer.GetFreeSpace()
-		byteCount, err := c.readAhead.read(reader, space[:min(len(space), pacing.getReadSize())])
+		c.beginRead()
+		byteCount, err := c.readAhead.read(reader, space[:min(len(space), maxReadSize, pacing.getReadSize())])
+		if err != nil && c.finishRead(err) {
+			continue
+		}
 		c.noteInput(space[:max(byteCount, 0)])
 		if err != nil && c.isReoffered() {
 			break
@@ -39,6 +43,7 @@ func (c *connection) relayInput(pacing readPacing) {
 // forwardInput blocks while no processor reads, and reports false once c is ending.
 func (c *connection) forwardInput(input []byte) bool {
 	c.mutex.Lock()
+	c.isReading = false
 	c.input.append(input)
 	c.opening.addInput(input)
 	receiver, hasRoom := c.attached, c.isProtected() && c.input.retained.Len() < maxUnattendedInput

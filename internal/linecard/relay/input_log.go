@@ -24,6 +24,8 @@ type inputLog struct {
 
 const (
 	minTailSize = bgp.MaxExtendedMessageLength
+	// maxReadSize bounds one read of relayInput. The tail covers the latest, whose write a drain can cut short.
+	maxReadSize = 256 << 10
 	// maxSpareSize is the memory that an inputLog keeps for later input.
 	maxSpareSize = 128 << 10
 )
@@ -41,7 +43,7 @@ func (l *inputLog) append(input []byte) {
 }
 
 func (l *inputLog) appendTail(input []byte) {
-	l.tail = appendTail(l.tail, input, max(l.tailSize, minTailSize))
+	l.tail = appendTail(l.tail, input, max(l.tailSize, minTailSize, min(len(input), maxReadSize)))
 }
 
 // appendTail keeps at least the last size bytes of tail and input, and reuses the memory of tail.

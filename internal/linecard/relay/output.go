@@ -158,29 +158,40 @@ func (c *connection) acceptOutput(sender *attachment, parsed *parsedOutput) bool
 		c.history.recordEstablishment(c, c.parameters.MayRestart)
 		c.history.withdrawals.recordEstablishment(c.id)
 		_ = tcp.SetDeliveryTimeout(c.neighborSide, max(minSendHoldTime, 2*c.parameters.HoldTime)) // It fails only on a closed socket.
-		if holdTime := c.parameters.HoldTime; holdTime > 0 {
-			// The processor sends one every third of the hold time.
-			go c.sendLateKeepalives(holdTime * 2 / 5)
-		}
+		c.startKeepalives()
 	}
 	return true
 }
 
-// writeMessages leaves a failure to relayInput, which first passes on any
-// NOTIFICATION that the neighbor sent. The caller holds writeMutex.
+// startKeepalives follows the session parameters.
+func (c *connection) startKeepalives() {
+	if holdTime := c.parameters.HoldTime; holdTime > 0 {
+		// The processor sends one every third of the hold time.
+		go c.sendLateKeepalives(holdTime * 2 / 5)
+	}
+}
+
+// writeMessages writes unsent and messages, and keeps in unsent what the write deadline excludes. It leaves
+// a failure to relayInput, which first passes on any NOTIFICATION that the neighbor sent. The caller holds writeMutex.
 func (c *connection) writeMessages(messages []byte) error {
-	if len(messages) == 0 {
+	isOwned := len(c.unsent) > 0
+	if isOwned {
+		messages = append(c.unsent, messages...)
+	} else if len(messages) == 0 {
 		return nil
 	}
 	byteCount, err := c.neighborWriter.Write(messages)
 	c.history.recordSocketError(c.id, err)
-	c.lastWriteTime = time.Now()
-	if errors.Is(err, os.ErrDeadlineExceeded) && byteCount > 0 {
-		end := 0
-		for end < byteCount {
-			end += bgp.GetMessageLength(messages[end:])
-		}
-		c.unfinishedMessage = bytes.Clone(messages[byteCount:end])
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.unsent, c.unfinishedSize, c.lastWriteTime = nil, 0, time.Now()
+		return err
+	}
+	end := c.unfinishedSize
+	for end < byteCount {
+		end += bgp.GetMessageLength(messages[end:])
+	}
+	if c.unsent, c.unfinishedSize, c.lastWriteTime = messages[byteCount:], end-byteCount, time.Now(); !isOwned {
+		c.unsent = bytes.Clone(c.unsent)
 	}
 	return err
 }

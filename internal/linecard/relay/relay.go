@@ -81,9 +81,11 @@ func newTerm(epoch fabric.Epoch, isLive bool) *term {
 
 // Relay serves the BGP connections of a card. It is safe for concurrent use.
 type Relay struct {
-	endpoint        *fabric.Endpoint
-	logger          *slog.Logger
-	rejectedCount   atomic.Uint64
+	endpoint      *fabric.Endpoint
+	logger        *slog.Logger
+	rejectedCount atomic.Uint64
+	// revocationCount counts the goroutines that may yet revoke the routes of a neighbor.
+	revocationCount atomic.Int32
 	inputClock      inputClock
 	isLiveElsewhere atomic.Bool
 	succession      atomic.Pointer[succession]

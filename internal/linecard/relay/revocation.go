@@ -49,7 +49,9 @@ func (c *connection) scheduleRevocation() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(untilEstablishment, timeout) // The neighbor's own timer expires then.
+	c.revocationCount.Add(1)
 	go func(parameters *cardlink.SessionParameters) {
+		defer c.revocationCount.Add(-1)
 		defer cancel()
 		for delay := time.Until(lossTime.Add(timeout)); wait.Sleep(ctx, delay) == nil && !c.tryRevocation(ctx, parameters); {
 			delay = revocationRetryInterval
@@ -79,7 +81,9 @@ func (r *Relay) revokeRemovedNeighbors() {
 		history.mutex.Lock()
 		if neighbor := history.retainingNeighbor; neighbor != nil && r.isRemoved(neighbor.Neighbor) {
 			history.retainingNeighbor = nil
+			r.revocationCount.Add(1)
 			go func(neighborSide tcp.Conn) {
+				defer r.revocationCount.Add(-1)
 				ctx, cancel := context.WithTimeout(context.Background(), removalRetryTimeout)
 				defer cancel()
 				for !r.sendRevocation(ctx, neighborSide, *neighbor, "neighbor removed") && wait.Sleep(ctx, removalRetryInterval) == nil && r.isRemoved(neighbor.Neighbor) {

@@ -188,7 +188,7 @@ func (c *connection) writeAndLog(messages []byte) {
 	withdrawals := &c.history.withdrawals
 	withdrawals.forgetRead(c.id, time.Now(), parameters.HoldTime, func() bool {
 		info, err := tcp.ReadInfo(c.neighborSide)
-		return err != nil || info.Notsent_bytes > 0
+		return err != nil || info.Notsent_bytes > 0 || len(c.unsent) > 0
 	})
 	withdrawals.recordOutput(c.id, epoch, messages)
 	withdrawals.finishOutput(c.id, c.writeMessages(messages))

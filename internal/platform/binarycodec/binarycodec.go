@@ -35,17 +35,23 @@ type codec struct {
 	decode func(data []byte, value reflect.Value) error
 }
 
-// codecs maps a reflect.Type to its *codec.
-var codecs sync.Map
+// format is a choice of the fields of structs.
+type format struct {
+	isState bool
+	// codecs maps a reflect.Type to its *codec.
+	codecs sync.Map
+}
+
+var messageFormat = new(format)
 
 // Append appends the encoding of value. It panics if T has a kind that the format lacks. T must not be recursive.
 func Append[T any](buffer []byte, value T) []byte {
-	return getCodec(reflect.TypeFor[T]()).appendValue(buffer, reflect.ValueOf(&value).Elem())
+	return messageFormat.getCodec(reflect.TypeFor[T]()).appendValue(buffer, reflect.ValueOf(&value).Elem())
 }
 
 // Decode returns the value that data encodes. It shares no memory with data.
 func Decode[T any](data []byte) (value T, err error) {
-	if err := getCodec(reflect.TypeFor[T]()).decodeValue(data, reflect.ValueOf(&value).Elem()); err != nil {
+	if err := messageFormat.getCodec(reflect.TypeFor[T]()).decodeValue(data, reflect.ValueOf(&value).Elem()); err != nil {
 		return value, fmt.Errorf("decode %T from %d bytes: %w", value, len(data), err)
 	}
 	return value, nil
@@ -94,10 +100,10 @@ func cutItem(data []byte) (item, rest []byte, err error) {
 	return rest[:length], rest[length:], err
 }
 
-func getCodec(t reflect.Type) *codec {
-	known, isKnown := codecs.Load(t)
+func (f *format) getCodec(t reflect.Type) *codec {
+	known, isKnown := f.codecs.Load(t)
 	if !isKnown {
-		known, _ = codecs.LoadOrStore(t, newCodec(t))
+		known, _ = f.codecs.LoadOrStore(t, f.newCodec(t))
 	}
 	return known.(*codec)
 }
@@ -107,7 +113,12 @@ type binaryValue interface {
 	encoding.BinaryUnmarshaler
 }
 
-func newCodec(t reflect.Type) *codec {
+func (f *format) newCodec(t reflect.Type) *codec {
+	if f.isState {
+		if special := f.findStateCodec(t); special != nil {
+			return special
+		}
+	}
 	switch kind, zero := t.Kind(), reflect.Zero(t); {
 	case reflect.PointerTo(t).Implements(reflect.TypeFor[binaryValue]()):
 		return &binaryValueCodec
@@ -118,15 +129,15 @@ func newCodec(t reflect.Type) *codec {
 	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
 		return &bytesCodec
 	case kind == reflect.Array:
-		return newArrayCodec(getCodec(t.Elem()))
+		return newArrayCodec(f.getCodec(t.Elem()))
 	case kind == reflect.Slice:
-		return newSliceCodec(newArrayCodec(getCodec(t.Elem())))
+		return newSliceCodec(newArrayCodec(f.getCodec(t.Elem())))
 	case kind == reflect.Pointer:
-		return newPointerCodec(getCodec(t.Elem()))
+		return newPointerCodec(f.getCodec(t.Elem()))
 	case kind == reflect.Map:
-		return newMapCodec(getCodec(t.Key()), getCodec(t.Elem()))
+		return newMapCodec(f.getCodec(t.Key()), f.getCodec(t.Elem()))
 	case kind == reflect.Struct:
-		return newStructCodec(t)
+		return f.newStructCodec(t)
 	}
 	panic(fmt.Sprintf("type %s has no binary encoding", t))
 }
@@ -273,24 +284,25 @@ func newMapCodec(keyCodec, elementCodec *codec) *codec {
 
 type structField struct {
 	*codec
-	index int
-	tag   uint16
+	index     int
+	tag       uint16
+	isPrivate bool
 }
 
 type structFields []structField
 
-func newStructCodec(t reflect.Type) *codec {
+func (f *format) newStructCodec(t reflect.Type) *codec {
 	var fields structFields
 	for index := range t.NumField() {
 		field := t.Field(index)
-		if field.Tag.Get("json") == "-" || !field.IsExported() && !field.Anonymous {
+		if f.isState && !IsStateField(field) || !f.isState && (field.Tag.Get("json") == "-" || !field.IsExported() && !field.Anonymous) {
 			continue
 		}
 		tag := uint16(crc32.ChecksumIEEE([]byte(field.Name)))
 		if fields.find(tag) >= 0 {
 			panic(fmt.Sprintf("field %s of %s has the same hash as another one", field.Name, t))
 		}
-		fields = append(fields, structField{getCodec(field.Type), index, tag})
+		fields = append(fields, structField{f.getCodec(field.Type), index, tag, f.isState && !field.IsExported()})
 	}
 	return &codec{fields.encode, fields.decode}
 }
@@ -301,7 +313,7 @@ func (f structFields) find(tag uint16) int {
 
 func (f structFields) encode(buffer []byte, value reflect.Value) []byte {
 	for _, field := range f {
-		if member := value.Field(field.index); !member.IsZero() {
+		if member := field.getMember(value); !member.IsZero() {
 			buffer = field.appendItem(binary.BigEndian.AppendUint16(buffer, field.tag), member)
 		}
 	}
@@ -315,7 +327,7 @@ func (f structFields) decode(data []byte, value reflect.Value) (err error) {
 			return errMalformed
 		}
 		if position := f.find(binary.BigEndian.Uint16(data)); position >= 0 {
-			data, err = f[position].decodeItem(data[tagSize:], value.Field(f[position].index))
+			data, err = f[position].decodeItem(data[tagSize:], f[position].getMember(value))
 		} else {
 			_, data, err = cutItem(data[tagSize:])
 		}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
+	"nsfr/internal/platform/inherit"
 	"nsfr/internal/platform/socketfilter"
 )
 
@@ -53,13 +54,22 @@ type Conn struct {
 // Listen returns a socket for a Reader. It gets the frames of etherType that are addressed to the
 // MAC address of the device. Linux caps bufferSize, in bytes, at net.core.rmem_max.
 func Listen(deviceIndex int, etherType uint16, bufferSize int) (*Conn, error) {
-	return openConn(deviceIndex, etherType, func(c *Conn) error {
+	name := fmt.Sprintf("packet %d %#04x", deviceIndex, etherType)
+	if descriptor, isInherited := inherit.Take(name); isInherited {
+		inherit.Offer(name, descriptor)
+		return &Conn{descriptor, deviceIndex}, nil
+	}
+	conn, err := openConn(deviceIndex, etherType, func(c *Conn) error {
 		return errors.Join(
 			unix.SetsockoptInt(c.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferSize),
 			unix.SetsockoptInt(c.descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 			c.IgnoreDestinations(nil),
 		)
 	})
+	if err == nil {
+		inherit.Offer(name, conn.descriptor)
+	}
+	return conn, err
 }
 
 // OpenSender returns a socket for a Writer. Linux caps bufferSize, in bytes, at net.core.wmem_max.
@@ -113,4 +123,7 @@ func (c *Conn) TakeDropCount() uint64 {
 }
 
 // Close implements io.Closer. It waits for an RCU grace period of the kernel, about 10 ms.
-func (c *Conn) Close() error { return os.NewSyscallError("close", unix.Close(c.descriptor)) }
+func (c *Conn) Close() error {
+	inherit.Withdraw(c.descriptor)
+	return os.NewSyscallError("close", unix.Close(c.descriptor))
+}

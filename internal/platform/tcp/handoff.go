@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/inherit"
 )
 
 // handoffTimeout bounds the wait for the descriptor of a sender that has connected.
@@ -42,7 +44,8 @@ func ListenForHandoffs(name string) (net.Listener, error) {
 	if virtualNetwork != nil {
 		return virtualNetwork.ListenForHandoffs(name)
 	}
-	listener, err := net.ListenUnix("unix", getHandoffAddress(name))
+	open := func() (net.Listener, error) { return net.ListenUnix("unix", getHandoffAddress(name)) }
+	listener, _, err := inherit.Listen("handoff "+name, open)
 	if err != nil {
 		return nil, err
 	}
@@ -64,16 +67,16 @@ func checkPeerUser(channel *net.UnixConn) error {
 	})
 }
 
-type handoffListener struct{ *net.UnixListener }
+type handoffListener struct{ net.Listener }
 
 // Accept skips a sender that passes no TCP connection.
 func (l handoffListener) Accept() (net.Conn, error) {
 	for {
-		channel, err := l.AcceptUnix()
+		channel, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if connection, err := receiveConnection(channel); err == nil {
+		if connection, err := receiveConnection(channel.(*net.UnixConn)); err == nil {
 			return connection, nil
 		}
 	}
@@ -84,24 +87,18 @@ func receiveConnection(channel *net.UnixConn) (net.Conn, error) {
 	if err := errors.Join(checkPeerUser(channel), channel.SetReadDeadline(time.Now().Add(handoffTimeout))); err != nil {
 		return nil, err
 	}
-	const descriptorSize = 4
-	ancillary := make([]byte, unix.CmsgLen(descriptorSize)) // The kernel closes any further descriptors.
-	_, size, _, _, err := channel.ReadMsgUnix(make([]byte, 1), ancillary)
+	descriptors, err := inherit.ReadRights(channel, make([]byte, 1), 1)
 	if err != nil {
 		return nil, err
+	} else if len(descriptors) == 0 {
+		return nil, errors.New("the message has no descriptor")
 	}
-	if size != len(ancillary) {
-		return nil, fmt.Errorf("the message has %d bytes of ancillary data, expected %d", size, len(ancillary))
-	}
-	header, data, _, err := unix.ParseOneSocketControlMessage(ancillary)
-	if err != nil {
-		return nil, err
-	}
-	descriptors, err := unix.ParseUnixRights(&unix.SocketControlMessage{Header: header, Data: data})
-	if err != nil {
-		return nil, err
-	}
-	file := os.NewFile(uintptr(descriptors[0]), "handoff")
+	return OpenDescriptor(descriptors[0])
+}
+
+// OpenDescriptor consumes the descriptor of a TCP connection, and disables its keepalive probes.
+func OpenDescriptor(descriptor int) (Conn, error) {
+	file := os.NewFile(uintptr(descriptor), "tcp")
 	defer file.Close()
 	generic, err := net.FileConn(file)
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/internal/platform/inherit"
 )
 
 // Conn is a *net.TCPConn or a VirtualConn.
@@ -62,7 +64,7 @@ func Dial(ctx context.Context, dialer *net.Dialer, local, remote netip.AddrPort)
 	return connection, nil
 }
 
-// Listen opens local. network is "tcp", "tcp4" or "tcp6".
+// Listen opens or inherits local. network is "tcp", "tcp4" or "tcp6".
 func Listen(config *net.ListenConfig, network string, local netip.AddrPort) (Listener, error) {
 	if virtualNetwork != nil {
 		listener, err := virtualNetwork.Listen(local)
@@ -72,9 +74,33 @@ func Listen(config *net.ListenConfig, network string, local netip.AddrPort) (Lis
 		raw, _ := listener.SyscallConn() // It does not fail on a new listener.
 		return listener, config.Control(network, local.String(), raw)
 	}
-	generic, err := config.Listen(context.Background(), network, local.String())
-	listener, _ := generic.(Listener)
-	return listener, err
+	listener, isInherited, err := inherit.Listen("tcp "+local.String(), func() (net.Listener, error) {
+		return config.Listen(context.Background(), network, local.String())
+	})
+	if err != nil || !isInherited {
+		return listener, err
+	}
+	if config.Control != nil {
+		raw, _ := listener.SyscallConn() // It does not fail on an open listener.
+		if err := config.Control(network, local.String(), raw); err != nil {
+			return nil, errors.Join(err, listener.Close())
+		}
+	}
+	if config.KeepAlive < 0 {
+		return listenerWithoutKeepAlive{listener}, nil
+	}
+	return listener, nil
+}
+
+// listenerWithoutKeepAlive undoes the default of an inherited listener.
+type listenerWithoutKeepAlive struct{ Listener }
+
+func (l listenerWithoutKeepAlive) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if socket, isTCP := connection.(*net.TCPConn); isTCP {
+		_ = socket.SetKeepAlive(false) // A failure shows in the first read.
+	}
+	return connection, err
 }
 
 // control calls action with the descriptor of connection.

@@ -25,6 +25,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"nsfr/internal/platform/inherit"
 	"nsfr/internal/platform/socketfilter"
 )
 
@@ -61,9 +62,38 @@ func newDescriptor(number int, name string) descriptor {
 
 // Listen binds a socket to local. Port 0 selects an unused port.
 func Listen(local netip.AddrPort, options Options) (*Conn, error) {
-	conn, err := openSocket(local, options)
+	return listen(fmt.Sprintf("udp %s to %s", local, options.Remote), local, options)
+}
+
+// listen prefers an inherited socket with name, which keeps its port and its options.
+func listen(name string, local netip.AddrPort, options Options) (conn *Conn, err error) {
+	if socket, isInherited := inherit.Take(name); isInherited {
+		conn, err = adoptSocket(socket, local.Addr())
+	} else {
+		conn, err = openSocket(local, options)
+	}
+	if err == nil && !options.Polled {
+		if conn.watch, err = newInputWatch(); err != nil {
+			err = errors.Join(err, conn.Close())
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP endpoint %s: %w", local, err)
+	}
+	inherit.Offer(name, conn.GetDescriptor())
+	return conn, nil
+}
+
+func adoptSocket(socket int, address netip.Addr) (*Conn, error) {
+	conn := &Conn{socket: newDescriptor(socket, "udp:"+address.String())}
+	conn.number.Store(int64(socket))
+	switch local, err := unix.Getsockname(socket); local := local.(type) {
+	case *unix.SockaddrInet4:
+		conn.local = netip.AddrPortFrom(address, uint16(local.Port))
+	case *unix.SockaddrInet6:
+		conn.local = netip.AddrPortFrom(address, uint16(local.Port))
+	default:
+		return nil, errors.Join(unix.EAFNOSUPPORT, err, conn.Close())
 	}
 	return conn, nil
 }
@@ -71,8 +101,9 @@ func Listen(local netip.AddrPort, options Options) (*Conn, error) {
 // ListenOnDynamicPort binds a socket to a random unused port from 49152 to 65535,
 // the range of the source ports of BFD and GRE-in-UDP.
 func ListenOnDynamicPort(address netip.Addr, options Options) (conn *Conn, err error) {
+	name := fmt.Sprintf("udp %s dynamic to %s", address, options.Remote)
 	for range dynamicPortAttemptCount {
-		conn, err = Listen(netip.AddrPortFrom(address, uint16(firstDynamicPort+rand.N(dynamicPortCount))), options)
+		conn, err = listen(name, netip.AddrPortFrom(address, uint16(firstDynamicPort+rand.N(dynamicPortCount))), options)
 		if !errors.Is(err, unix.EADDRINUSE) {
 			break
 		}
@@ -112,9 +143,6 @@ func openSocket(local netip.AddrPort, options Options) (*Conn, error) {
 	err = errors.Join(options.apply(socket, local.Addr().Is4()), address.bind(socket))
 	if err == nil && options.Remote.IsValid() {
 		err = connect(socket, options.Remote)
-	}
-	if err == nil && !options.Polled {
-		conn.watch, err = newInputWatch()
 	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
@@ -170,7 +198,7 @@ func (c *Conn) SetReadDeadline(deadline time.Time) error {
 // Close releases the socket. Pending and later reads return net.ErrClosed, and
 // later writes count as dropped.
 func (c *Conn) Close() error {
-	c.number.Store(noDescriptor)
+	inherit.Withdraw(int(c.number.Swap(noDescriptor)))
 	if c.watch == nil {
 		return c.socket.file.Close()
 	}
