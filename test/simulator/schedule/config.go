@@ -30,8 +30,12 @@ var prefixes = func() (list []netip.Prefix) {
 	return list
 }()
 
+// getNeighborAddress returns 192.0.1N.2 or 2001:db8:1N::2 for the index N.
 func getNeighborAddress(index, family int) netip.Addr {
-	return netip.MustParseAddr(fmt.Sprintf([]string{"192.0.%d.2", "2001:db8:%d::2"}[family], 10+index))
+	if family == 0 {
+		return netip.AddrFrom4([4]byte{192, 0, byte(10 + index), 2})
+	}
+	return netip.AddrFrom16([16]byte{0x20, 0x01, 0x0d, 0xb8, 5: byte(0x10 + index), 15: 2})
 }
 
 func findNeighborIndex(address netip.Addr) int { return int(address.As4()[2]) - 10 }

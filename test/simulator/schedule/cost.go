@@ -4,7 +4,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -94,9 +96,22 @@ func isRoutingCode(function string) bool {
 
 // findLockCaller returns the router's function that takes the lock, or "". A process must not stop with a lock that the
 // standard library or the simulator shares between processes.
-func findLockCaller() (caller string) {
-	var callers [32]uintptr
-	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])])
+func findLockCaller() string {
+	var stack [32]uintptr
+	depth := runtime.Callers(2, stack[:])
+	if caller, isCached := lockCallers.Load(stack); isCached {
+		return caller.(string)
+	}
+	caller := resolveLockCaller(slices.Clone(stack[:depth]))
+	lockCallers.Store(stack, caller)
+	return caller
+}
+
+// lockCallers holds the result of findLockCaller for each stack.
+var lockCallers sync.Map
+
+func resolveLockCaller(stack []uintptr) (caller string) {
+	frames := runtime.CallersFrames(stack)
 	for frame, hasMore := frames.Next(); hasMore; frame, hasMore = frames.Next() {
 		switch name := frame.Function; {
 		case strings.HasPrefix(name, "sync.(*Once)"):

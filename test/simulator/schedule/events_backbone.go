@@ -84,9 +84,14 @@ func (n *neighbor) getRouterEndpoint() netip.AddrPort {
 
 // findLoopbackIndex returns the neighbor whose loopback a recursive port names, or model.NoSource.
 func findLoopbackIndex(port string) int {
+	text, isRecursive := strings.CutPrefix(port, api.RecursivePortPrefix)
+	if !isRecursive {
+		return model.NoSource
+	}
+	prefix, _ := netip.ParsePrefix(text) // The zero value matches no neighbor.
 	for index := range model.MaxNeighborCount {
 		for family := range model.FamilyCount {
-			if port == api.RecursivePortPrefix+getLoopbackPrefix(index, family).String() {
+			if prefix == getLoopbackPrefix(index, family) {
 				return index
 			}
 		}
