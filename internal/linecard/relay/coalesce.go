@@ -34,6 +34,7 @@ type coalescer struct {
 	reader net.Conn
 	// waitUntilReadable returns at the read deadline, or when the socket reaches its low-water mark or fails.
 	waitUntilReadable func() error
+	hasInput          func() bool
 	clock             *inputClock
 
 	smallReadCount int
@@ -44,8 +45,10 @@ type coalescer struct {
 }
 
 func newCoalescer(source tcp.Conn, clock *inputClock) *coalescer {
-	waitUntilReadable := wait.NewReadableWaiter(source, func(uintptr) {})
-	return &coalescer{source: source, reader: tcp.WrapRaw(source), waitUntilReadable: waitUntilReadable, clock: clock}
+	return &coalescer{
+		source: source, reader: tcp.WrapRaw(source), clock: clock,
+		waitUntilReadable: wait.NewReadableWaiter(source, func(uintptr) {}), hasInput: tcp.NewInputCheck(source),
+	}
 }
 
 // read may wait for more input after a series of small reads.
@@ -58,8 +61,11 @@ func (c *coalescer) read(buffer []byte) (byteCount int, err error) {
 		c.stopDelaying()
 		byteCount, err = c.reader.Read(buffer)
 	}
-	now := time.Now()
-	if c.smallReadCount++; c.isBulkRead(byteCount) || now.Sub(c.lastReadTime) > undelayedReadCount*max(delay, 10*time.Millisecond) {
+	now, maxGapTickCount := time.Now(), time.Duration(undelayedReadCount)
+	if c.clock.recordRead(now) {
+		maxGapTickCount *= maxIdleTickCount
+	}
+	if c.smallReadCount++; c.isBulkRead(byteCount) || now.Sub(c.lastReadTime) > maxGapTickCount*max(delay, 10*time.Millisecond) {
 		c.smallReadCount = 0
 	}
 	c.lastReadTime, c.hasMoreInput = now, byteCount == len(buffer)
@@ -75,7 +81,7 @@ func (c *coalescer) isBulkRead(byteCount int) bool {
 	return byteCount >= bulkReadSize
 }
 
-// readDelayed returns 0 and no error if undelayedReadCount intervals bring no input, or the delay has become 0.
+// readDelayed returns 0 and no error if undelayedReadCount waits bring no input, or the delay has become 0.
 func (c *coalescer) readDelayed(buffer []byte) (int, error) {
 	if !c.isDelaying {
 		c.isDelaying = true
@@ -83,7 +89,7 @@ func (c *coalescer) readDelayed(buffer []byte) (int, error) {
 	}
 	for count := 0; count < undelayedReadCount && c.clock.period.Load() > 0; count++ {
 		if !c.hasMoreInput {
-			c.clock.addWaiter(c.source)
+			c.clock.addWaiter(inputWaiter{source: c.source, hasInput: c.hasInput, skippableTickCount: maxIdleTickCount})
 			_ = c.waitUntilReadable() // The read reports a failure of the socket.
 			c.clock.removeWaiter(c.source)
 		}

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 type conn struct {
@@ -79,6 +81,21 @@ func ReadAvailable(connection net.Conn, buffer []byte) (int, error) {
 	default:
 		return count, err
 	}
+}
+
+// NewInputCheck returns a function that reports whether connection has unread bytes or is closed locally. Like the calls of
+// WrapRaw, it bypasses the scheduler and allocates nothing. It is not safe for concurrent use.
+func NewInputCheck(connection Conn) func() bool {
+	raw, err := connection.SyscallConn()
+	if _, isVirtual := connection.(VirtualConn); isVirtual || err != nil {
+		return func() bool { return GetQueueSize(connection, unix.SIOCINQ) > 0 }
+	}
+	var byteCount int32
+	var errno syscall.Errno
+	query := func(socket uintptr) {
+		_, _, errno = syscall.RawSyscall(syscall.SYS_IOCTL, socket, unix.SIOCINQ, uintptr(unsafe.Pointer(&byteCount)))
+	}
+	return func() bool { return raw.Control(query) != nil || errno != 0 || byteCount > 0 }
 }
 
 // operation holds the arguments and results of a system call, which a closure for each call would move to the heap.
