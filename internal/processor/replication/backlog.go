@@ -88,7 +88,7 @@ func (l *Log) countInput(size int) {
 	const reason = "the standby is too far behind"
 	s := l.sender
 	l.addSizes(size, size)
-	s.changed.Notify()
+	s.signalAddition(size)
 	if l.size > maxLogBacklog || len(l.entries) > maxEntryCount {
 		l.drop(reason)
 	} else if s.backlogSize > maxTotalBacklog {

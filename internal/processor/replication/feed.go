@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -16,17 +15,9 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-const (
-	// The time between two small batches bounds the input that a successor must still
-	// apply. It grows with their round trip, so that a busy machine handles fewer.
-	minBatchInterval, maxBatchInterval, roundTripsPerInterval = 25 * time.Millisecond, 400 * time.Millisecond, 10
-	largeBatchSize                                            = 1 << 20
-	// candidateInterval is how often the logs that the standby lacks are examined.
-	candidateInterval = 100 * time.Millisecond
-	// progressTimeout ends a feed whose standby answers nothing. A copy that it
-	// interrupts is repeated, so it outlasts a shortage of CPU time.
-	progressTimeout = time.Minute
-)
+// progressTimeout ends a feed whose standby answers nothing. A copy that it
+// interrupts is repeated, so it outlasts a shortage of CPU time.
+const progressTimeout = time.Minute
 
 // feed is the stream to one standby.
 type feed struct {
@@ -46,7 +37,8 @@ type feed struct {
 }
 
 func newFeed(sender *Sender, connection net.Conn) *feed {
-	return &feed{Sender: sender, connection: connection, writer: bufio.NewWriterSize(connection, streamBufferSize), acknowledgements: make(chan acknowledgement)}
+	writer := bufio.NewWriterSize(connection, streamBufferSize)
+	return &feed{Sender: sender, connection: connection, writer: writer, acknowledgements: make(chan acknowledgement)}
 }
 
 // batch is what the logs and the config have for the standby.
@@ -56,6 +48,8 @@ type batch struct {
 	ports    *[]rib.Port
 	parts    []batchPart
 	lacksLog bool
+	// awaitsCards is set if a log has a record that the cards have yet to install.
+	awaitsCards bool
 	// routes are the FIB batches up to the sequence through.
 	routes  []cardlink.RouteBatch
 	through uint64
@@ -105,7 +99,7 @@ func (f *feed) run(ctx context.Context, received request) error {
 		}
 		f.OnCopy.report(f.round != nil)
 		if size < largeBatchSize && f.round == nil {
-			if err := f.waitForWork(ctx, startTime.Add(interval), next.lacksLog); err != nil {
+			if err := f.waitForWork(ctx, startTime, interval, next); err != nil {
 				return err
 			}
 		}
@@ -125,35 +119,6 @@ func (f *feed) readAcknowledgements(ctx context.Context) {
 			}
 		}
 	}
-}
-
-func (f *feed) waitForWork(ctx context.Context, earliest time.Time, lacksLog bool) error {
-	// An empty batch now and then shows that the standby is still there.
-	interval := resumeTimeout
-	if lacksLog {
-		interval = candidateInterval
-	}
-	if err := f.waitForSignals(ctx, time.Until(earliest), f.batchNeeded, nil); err != nil {
-		return err
-	}
-	return f.waitForSignals(ctx, interval, f.changed, f.programmer.Advanced())
-}
-
-// waitForSignals fails as soon as the stream ends. Until the feed does, the sessions
-// count as protected, even by a standby that has replaced a dead one.
-func (f *feed) waitForSignals(ctx context.Context, timeout time.Duration, changed, advanced <-chan struct{}) error {
-	select {
-	case <-changed:
-	case _, isOpen := <-f.acknowledgements:
-		if isOpen {
-			return errors.New("the standby has acknowledged a batch that was not sent")
-		}
-		return f.readError
-	case <-advanced:
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
 
 // writeLayout writes those of layout and ports that have changed.
@@ -237,6 +202,7 @@ func (f *feed) takeLogs(next *batch) error {
 			next.owed = append(next.owed, owedPart{log: l, owedFrame: owedFrame{Log: l.head.Log, RecordCount: l.head.RecordCount}})
 		}
 		next.lacksLog = next.lacksLog || l.state == stateAbsent || l.needsOwedPrefixes()
+		next.awaitsCards = next.awaitsCards || l.installedCount < l.head.RecordCount
 		if l.isCopyDue() {
 			next.candidates = append(next.candidates, l)
 		}

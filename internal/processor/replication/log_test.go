@@ -282,7 +282,7 @@ func TestFeedEndsWithItsStreamBetweenTwoBatches(t *testing.T) {
 		f, startTime := newFeed(sender, connection), time.Now()
 		go f.readAcknowledgements(t.Context())
 		standbySide.Close()
-		if err := f.waitForWork(t.Context(), startTime.Add(maxBatchInterval), false); err == nil || time.Since(startTime) > 0 {
+		if err := f.waitForWork(t.Context(), startTime, maxBatchInterval, batch{}); err == nil || time.Since(startTime) > 0 {
 			t.Errorf("waitForWork returns %v after %s, expected an error at once", err, time.Since(startTime))
 		}
 	})

@@ -43,6 +43,8 @@ type Sender struct {
 	logger     *slog.Logger
 	// changed wakes the feed after its interval and batchNeeded at once. retentionChanged wakes the goroutine of RunRetention.
 	changed, batchNeeded, retentionChanged wait.Signal
+	// inputAdded makes the feed measure the unsent input.
+	inputAdded wait.Signal
 	// feedMutex is held while a feed runs.
 	feedMutex sync.Mutex
 	// retentionMutex keeps the calls of Programmer.Retain in order.
@@ -89,7 +91,7 @@ type Sender struct {
 func NewSender(ctx context.Context, table *rib.RIB, programmer *cardlink.Programmer, logger *slog.Logger) *Sender {
 	s := &Sender{
 		ctx: ctx, rib: table, programmer: programmer, logger: logger, changed: wait.NewSignal(), retentionChanged: wait.NewSignal(),
-		batchNeeded: wait.NewSignal(), batchTaken: make(chan struct{}), logs: map[LogID]*Log{},
+		batchNeeded: wait.NewSignal(), inputAdded: wait.NewSignal(), batchTaken: make(chan struct{}), logs: map[LogID]*Log{},
 		ports: new([]rib.Port), cancelFeed: func() {},
 	}
 	s.resumeTimer = time.AfterFunc(resumeTimeout, s.forgetAbsentStandby)

@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"nsfr/internal/chassis/cardlink"
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fabric/fabrictest"
+)
+
+// countBatches returns the number of batches for updatesPerSecond during duration, and the size of the largest one's input.
+func countBatches(t *testing.T, endpoint *fabric.Endpoint, updatesPerSecond int, duration time.Duration) (batchCount, maxSize int) {
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	a, random := newTestActive(t.Context(), t), rand.New(rand.NewPCG(1, 0))
+	a.feed.programmer = cardlink.NewProgrammer(ctx, endpoint, fabric.Epoch{Counter: 1}, slog.New(slog.DiscardHandler))
+	a.takeBatch(t, a.sequence)
+	a.connect()
+	sequence, finished := a.sequence, make(chan struct{})
+	go func() {
+		defer close(finished)
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			for range updatesPerSecond / 1000 {
+				a.receive(encodeRandomUpdate(random))
+			}
+		}
+	}()
+	for err := error(nil); err == nil; batchCount++ {
+		startTime, next := time.Now(), a.takeBatch(t, sequence)
+		a.feed.mutex.Lock()
+		maxSize = max(maxSize, a.log.size-a.log.unsentSize)
+		a.log.acknowledge()
+		a.feed.mutex.Unlock()
+		err = a.feed.waitForWork(ctx, startTime, minBatchInterval, next)
+	}
+	<-finished
+	return batchCount, maxSize
+}
+
+func TestBatchCountFollowsTheInputSize(t *testing.T) {
+	const duration, maxUpdateSize, startBatchCount = 2 * time.Second, 64, 3
+	endpoint := fabrictest.ListenAll(t, 0)[0]
+	for updatesPerSecond, interval := range map[int]time.Duration{1000: lightBatchInterval, 30_000: minBatchInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			batchCount, maxSize := countBatches(t, endpoint, updatesPerSecond, duration)
+			if expected := int(duration / interval); batchCount < expected || batchCount > expected+startBatchCount {
+				t.Errorf("%d UPDATEs a second take %d batches, expected %d to %d", updatesPerSecond, batchCount, expected, expected+startBatchCount)
+			}
+			if limit := max(minPromptSize, updatesPerSecond*maxUpdateSize/int(time.Second/minBatchInterval)); maxSize > limit {
+				t.Errorf("%d UPDATEs a second give a batch of %d bytes, expected at most %d", updatesPerSecond, maxSize, limit)
+			}
+		})
+	}
+}
