@@ -8,6 +8,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/platform/buildinfo"
 	"nsfr/internal/platform/memory"
+	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
 )
@@ -25,7 +26,7 @@ type tables struct {
 }
 
 func (p *processor) newTables(options rib.Options) *tables {
-	options.BuildID, options.MemoryBytes = buildinfo.GetBuildID(), memory.GetLimit()
+	options.BuildID, options.MemoryBytes, options.IsMachineShared = buildinfo.GetBuildID(), memory.GetLimit(), scheduling.IsMachineShared()
 	created := &tables{rib: rib.New(options), routes: map[netip.Addr]*rib.Neighbor{}, processor: p, earlierLayouts: map[uint64]*layout{}}
 	p.latestRIB.Store(created.rib)
 	p.rpki.Attach(created.rib.SetRecords)

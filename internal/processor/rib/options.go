@@ -56,6 +56,8 @@ type Options struct {
 	BuildID string
 	// MemoryBytes is the memory that the router may use, or 0 if that is unknown.
 	MemoryBytes int64
+	// IsMachineShared is set if other routers use the same CPUs. A burst is then exported at longer intervals.
+	IsMachineShared bool
 }
 
 // Port is a next hop of the FIB: a port of a card, or a destination of the IGP if its ID is recursive.

@@ -38,6 +38,11 @@ const (
 	backoffFactor      = 1.5
 	backoffHalfLife    = 8 * time.Second
 
+	// Where routers share a machine, minBurstPublicationCount publications in a row raise the publish interval to sharedPublishInterval.
+	// Each publication also wakes every neighbor on that machine, and a longer interval only enlarges a takeover's exports.
+	sharedPublishInterval    = 250 * time.Millisecond
+	minBurstPublicationCount = 4
+
 	// For pacingSuspension after a promotion or an expiry, the intervals are only
 	// long enough to keep tiny turns from taking the CPU from the first ones.
 	pacingSuspension         = 300 * time.Millisecond
@@ -73,6 +78,9 @@ func (s *passSchedule) getDelay(now time.Time, isInputWhole bool) time.Duration 
 // pacer derives the intervals from the publisher's queue and delays. Its zero
 // value gives the shortest ones, and it is safe for concurrent use.
 type pacer struct {
+	// isMachineShared is that of Options.
+	isMachineShared bool
+
 	mutex sync.Mutex
 	// peakInterval was the publish interval at peakTime.
 	peakInterval   time.Duration
@@ -80,6 +88,9 @@ type pacer struct {
 	suspendedUntil time.Time
 	// wasLate is set if the previous publication exceeded a limit.
 	wasLate bool
+	// burstCount counts the publications in a row. The interval after the last one ended at intervalEnd.
+	burstCount  int
+	intervalEnd time.Time
 }
 
 // recordPublication takes the number of passes that queued up behind a publication,
@@ -96,13 +107,17 @@ func (p *pacer) recordPublication(passCount uint64, timerDelay time.Duration, no
 	if p.wasLate = isLate; isLate {
 		p.peakInterval, p.peakTime = min(time.Duration(float64(interval)*backoffFactor), maxInterval), now
 	}
+	if now.Sub(p.intervalEnd) > interval+minPublishInterval || now.Before(p.suspendedUntil) {
+		p.burstCount = 0
+	}
+	p.burstCount, p.intervalEnd = p.burstCount+1, now
 }
 
 // suspend shortens the intervals for pacingSuspension, and forgets any backlog.
 func (p *pacer) suspend(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.peakInterval, p.suspendedUntil = 0, now.Add(pacingSuspension)
+	p.peakInterval, p.burstCount, p.suspendedUntil = 0, 0, now.Add(pacingSuspension)
 }
 
 func (p *pacer) isSuspended(now time.Time) bool {
@@ -118,7 +133,11 @@ func (p *pacer) getPublishInterval(now time.Time) time.Duration {
 		return suspendedPublishInterval
 	}
 	decay := math.Exp2(-now.Sub(p.peakTime).Seconds() / backoffHalfLife.Seconds())
-	return max(time.Duration(float64(p.peakInterval)*decay), minPublishInterval)
+	minInterval := minPublishInterval
+	if p.isMachineShared && p.burstCount >= minBurstPublicationCount && now.Sub(p.intervalEnd) <= sharedPublishInterval+minPublishInterval {
+		minInterval = sharedPublishInterval
+	}
+	return max(time.Duration(float64(p.peakInterval)*decay), minInterval)
 }
 
 // getPassInterval returns at least minInterval unless pacing is suspended. It grows

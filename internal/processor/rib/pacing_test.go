@@ -52,3 +52,26 @@ func TestEachInputPeriodOfABurstHasOnePass(t *testing.T) {
 	assertEqual(t, "the delay of whole input", schedule.getDelay(schedule.lastStart.Add(minInputDelay), true), 0)
 	assertEqual(t, "the delay after a pause", schedule.getDelay(schedule.lastStart.Add(2*maxBurstGap), false), 0)
 }
+
+func TestBurstOnSharedMachineHasFewerPublications(t *testing.T) {
+	const burstDuration = 10 * time.Second
+	countPublications := func(p *pacer, start time.Time) (count int, end time.Time) {
+		for end = start; end.Sub(start) < burstDuration; count++ {
+			end = end.Add(p.getPublishInterval(end))
+			p.recordPublication(0, 0, end)
+		}
+		return count, end
+	}
+	count, _ := countPublications(new(pacer), time.Unix(1, 0))
+	assertEqual(t, "publications on an own machine", count, int(burstDuration/minPublishInterval))
+
+	shared := &pacer{isMachineShared: true}
+	count, end := countPublications(shared, time.Unix(1, 0))
+	if limit := int(burstDuration/sharedPublishInterval) + minBurstPublicationCount; count > limit {
+		t.Errorf("a burst on a shared machine has %d publications, expected at most %d", count, limit)
+	}
+	assertEqual(t, "pass interval in the burst", shared.getPassInterval(end, minPassInterval), minPassInterval)
+	assertEqual(t, "publish interval after a pause", shared.getPublishInterval(end.Add(time.Second)), minPublishInterval)
+	shared.suspend(end)
+	assertEqual(t, "publish interval after a suspension", shared.getPublishInterval(end.Add(pacingSuspension)), minPublishInterval)
+}

@@ -56,6 +56,7 @@ func New(options Options) *RIB {
 	r := &RIB{
 		selector:  selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), setInputDelay: options.SetInputDelay},
 		publisher: publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
+		pacer:     pacer{isMachineShared: options.IsMachineShared},
 		coreCount: coreCount,
 		buildID:   options.BuildID,
 		exporter:  exporter{limits: defaultExportLimits, encodeSlots: encodeSlots{freeCount: coreCount}},
