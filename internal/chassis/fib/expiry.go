@@ -100,10 +100,10 @@ func (e *expiredEntries) contains(family route.Family, entry route.Entry) bool {
 // of changes. It reads the clock once, and the directory only for the sources that the batch removes.
 func (r *Replica) newExpiryTest() func(route.Family, route.Entry) bool {
 	now := time.Now()
-	var isRead [MaxSource + 1]bool
+	var readSources [(MaxSource + 1) / 64]uint64
 	return func(family route.Family, entry route.Entry) bool {
-		if !isRead[entry.Source] {
-			isRead[entry.Source] = true
+		if word, bit := &readSources[entry.Source/64], uint64(1)<<(entry.Source%64); *word&bit == 0 {
+			*word |= bit
 			for family, state := range r.directory.Neighbors[entry.Source].Families {
 				hasExpired := state.StaleDeadline.HasExpired(now)
 				r.expired[entry.Source][family] = expiredRoutes{hasStale: hasExpired, hasUnmarked: hasExpired && !state.HasStaleMarks}
