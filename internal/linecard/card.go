@@ -36,6 +36,7 @@ import (
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/dataplane"
+	"nsfr/internal/linecard/handover"
 	"nsfr/internal/linecard/relay"
 	"nsfr/internal/platform/collector"
 	"nsfr/internal/platform/failpoint"
@@ -117,7 +118,10 @@ func Run(ctx context.Context, options Options) error {
 	inherit.Enable()
 	group, groupContext := errgroup.WithContext(ctx)
 	c, err := startCard(options, func(c *card) { c.launchFastPath(groupContext, group) })
-	if err != nil {
+	if options.Predecessor != nil && handover.IsClosed(err) {
+		options.Logger.Warn("the predecessor has abandoned the handover, or has exited", "error", err)
+		return nil // This process has not failed.
+	} else if err != nil {
 		return err
 	}
 	c.startSuccessor, c.lifetime, c.handedOver = options.StartSuccessor, groupContext, make(chan struct{})

@@ -11,11 +11,9 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/redundancy"
-	"nsfr/internal/linecard/bfd"
 	"nsfr/internal/linecard/dataplane"
 	"nsfr/internal/linecard/handover"
 	"nsfr/internal/linecard/relay"
-	"nsfr/internal/platform/binarycodec"
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/inherit"
 	"nsfr/internal/platform/kernelnet"
@@ -246,11 +244,11 @@ func (a *attempt) freezeAndExport(ctx context.Context) error {
 
 // checkSettled returns what the card is in the middle of, or nil. It requires mutex.
 func (c *card) checkSettled() error {
-	switch {
+	switch probes := c.plane.GetFabricStatus(); {
 	case !c.availability.isInService():
 		return fmt.Errorf("the card is out of service: %s", c.availability.reason)
-	case c.plane.GetFabricStatus().Cut&c.view.Load().Reachable != 0:
-		return errors.New("another card does not answer packets")
+	case probes.Cut&c.view.Load().Reachable != 0 || probes.Answering != 0:
+		return errors.New("another card answers either packets or heartbeats, but not both")
 	case c.applied.settings != c.settings.Load() || c.applied.devices != c.devices.Load() || c.applied.links != c.links.states.Load() ||
 		c.applied.anchors != c.anchors.Load() || c.applied.isOutdated:
 		return errors.New("the card is applying new settings")
@@ -290,8 +288,6 @@ func (a *attempt) exportState(inheritance redundancy.Inheritance, suspension *re
 
 // overlap returns once the successor's fast path runs.
 func (a *attempt) overlap() error {
-	var encoded []byte
-	export := func(state *bfd.EngineState) { encoded = binarycodec.AppendState(nil, state) }
-	a.resumptions = append(a.resumptions, a.engine.Suspend(export))
-	return a.confirm(handover.Send(a.channel, &encoded))
+	a.resumptions = append(a.resumptions, a.engine.Resume)
+	return a.confirm(handover.Send(a.channel, a.engine.Suspend()))
 }

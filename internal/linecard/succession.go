@@ -13,7 +13,7 @@ import (
 	"nsfr/internal/linecard/bfd"
 	"nsfr/internal/linecard/dataplane"
 	"nsfr/internal/linecard/handover"
-	"nsfr/internal/platform/binarycodec"
+	"nsfr/internal/platform/collector"
 	"nsfr/internal/platform/inherit"
 	"nsfr/internal/platform/monotonic"
 )
@@ -21,8 +21,8 @@ import (
 const (
 	// successionTimeout ends a successor whose predecessor hangs.
 	successionTimeout = 2 * (copyTimeout + settleTimeout)
-	// unusedSocketTimeout lets the API open its listener in the background.
-	unusedSocketTimeout = 10 * time.Second
+	// cleanupDelay lets the API take its listener in the background.
+	cleanupDelay = 3 * time.Second
 )
 
 // succession is the successor's side of a handover (handover.go). After an error the process must exit without
@@ -145,16 +145,15 @@ func (s *succession) importPorts() error {
 	}
 	for _, port := range s.ports {
 		s.plane.SetPortDown(port.ID, port.getDownFamilies())
+		if port.HasAdjacency() && !port.IsEthernet() { // The fast path reads their PDUs too.
+			s.circuits.startTunnel.Do(func() { go s.serveTunnels() })
+		}
 	}
 	return nil
 }
 
 func (s *succession) receiveBFD(startFastPath func(*card)) error {
-	encoded, err := handover.Receive[[]byte](s.channel)
-	if err != nil {
-		return err
-	}
-	sessions, err := binarycodec.DecodeState[bfd.EngineState](*encoded)
+	sessions, err := handover.Receive[bfd.EngineState](s.channel)
 	if err != nil {
 		return err
 	}
@@ -179,10 +178,14 @@ func (s *succession) startSlowPath() {
 	s.server.EndInheritedStream()
 	s.resumeListeners()
 	s.wakeup.Notify()
-	time.AfterFunc(unusedSocketTimeout, func() {
-		if names := inherit.CloseUnused(); len(names) > 0 {
-			s.logger.Warn("closed the inherited sockets that the card does not use", "sockets", names)
-		}
-	})
+	time.AfterFunc(cleanupDelay, s.card.releaseInheritance)
 	s.logger.Info("the card continues the work of its predecessor", "predecessor_pid", s.state.pid)
+}
+
+// releaseInheritance frees the messages of the handover, and any socket that only an earlier release uses.
+func (c *card) releaseInheritance() {
+	if names := inherit.CloseUnused(); len(names) > 0 {
+		c.logger.Warn("closed the inherited sockets that the card does not use", "sockets", names)
+	}
+	collector.ReleaseGarbage()
 }

@@ -4,8 +4,10 @@ package backbone
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"nsfr/internal/api"
 	"nsfr/test/testbed"
@@ -67,4 +69,34 @@ func TestHandoversInABackboneChangeNoAdjacencyOrSessionAndLoseNoPing(t *testing.
 	killBothProcessors(a.routers[3])
 	a.waitForSessions(3)
 	a.hosts[1].WaitForPing(getHostAddresses(3)...)
+}
+
+// The hold time is shorter than the test, so the successors must exchange hellos.
+func TestHandoversKeepAnAdjacencyOverGRE(t *testing.T) {
+	a := newArea(t, 2)
+	testbed.Connect("underlay", a.namespaces[1], a.namespaces[2])
+	for number := 1; number <= 2; number++ {
+		a.namespaces[number].AddAddresses("underlay", fmt.Sprintf("10.0.9.%d/24", number))
+		a.routers[number] = testbed.StartRouter(a.namespaces[number], fmt.Sprintf(`name: router%[1]d
+as: 64500
+router_id: 10.255.0.%[1]d
+chassis: {card_count: 2}
+loopback: {ipv4: 10.255.0.%[1]d}
+isis: {net: 49.0001.0000.0000.000%[1]d.00, hello_interval: 1s, hold_time: 3s}
+ports:
+  - {name: tunnel, card: 0, ipv4: {address: 10.0.9.%[1]d, peer: 10.0.9.%[2]d}, bfd: {interval: 300ms}, isis: {metric: 10}}
+`, number, 3-number))
+	}
+	a.waitForPaths(1, "10.255.0.2", "tunnel")
+	a.waitForPaths(2, "10.255.0.1", "tunnel")
+	a.start()
+	observe := func() []string { return slices.Concat(a.observeIGP(), a.observeBFD(1), a.observeBFD(2)) }
+	time.Sleep(2 * time.Second) // The last LSP is being flooded.
+	before := observe()
+	for round := range 10 {
+		_, err := a.routers[1+round%2].RunCLI("upgrade", "card", "0")
+		testbed.RequireNoError(t, err)
+		time.Sleep(500 * time.Millisecond)
+	}
+	requireEqual(t, before, observe())
 }

@@ -40,16 +40,20 @@ func (e *Engine) RunCycle() (next monotonic.Time, hasChanges bool) {
 	// before now is seen, however long this thread is descheduled in between.
 	wallClock := time.Now()
 	now := monotonic.FromTime(wallClock)
-	if !active.isSuspended {
-		for index, session := range active.sessions {
-			e.receivePackets(endpointSessions{session.receiver, active.sessions[index : index+1]}, wallClock)
-		}
-		for _, socket := range active.unconnected {
-			e.receivePackets(socket, wallClock)
-		}
+	if active.isSuspended {
+		next = repeatPackets(active.sessions, now)
+		e.active.Release()
+		return next, false
+	}
+	for index, session := range active.sessions {
+		e.receivePackets(endpointSessions{session.receiver, active.sessions[index : index+1]}, wallClock)
+	}
+	for _, socket := range active.unconnected {
+		e.receivePackets(socket, wallClock)
 	}
 	for _, session := range active.sessions {
-		if active.isSuspended {
+		if session.repeatAt != 0 { // A successor that has failed may have read the packets since.
+			session.repeatAt = 0
 			session.machine.DiscountStall(0, now)
 		} else if e.nextCycle != 0 && now.Sub(e.nextCycle) >= minStallDuration {
 			session.machine.DiscountStall(e.nextCycle, now)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+
+	"nsfr/internal/platform/monotonic"
 )
 
 // EngineState is what the successor of a card needs to continue the sessions of an Engine.
@@ -24,24 +26,41 @@ func (e *Engine) CheckSettled() error {
 	return nil
 }
 
-// Suspend calls export while no cycle uses the sessions. Until resume is called, the cycles then only transmit, so the
+// Suspend returns a state that no cycle changes until Resume. The cycles only repeat each session's packet, so the
 // neighbors notice nothing and their packets wait in the sockets. The caller must not change any session meanwhile.
-func (e *Engine) Suspend(export func(*EngineState)) (resume func()) {
+func (e *Engine) Suspend() *EngineState {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.active.Replace(&sessionSet{})
-	export(&EngineState{key: e.key, sessions: e.sessions})
-	e.setSuspended(true)
-	return func() {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		e.setSuspended(false)
-	}
+	e.isSuspended = true
+	e.publishSessions()
+	return &EngineState{key: e.key, sessions: slices.Clone(e.sessions)}
 }
 
-func (e *Engine) setSuspended(isSuspended bool) {
-	e.isSuspended = isSuspended
+// Resume undoes Suspend.
+func (e *Engine) Resume() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isSuspended = false
 	e.publishSessions()
+}
+
+// repeatPackets is the cycle of a suspended engine. It returns the time of the next.
+func repeatPackets(sessions []*Session, now monotonic.Time) (next monotonic.Time) {
+	for _, session := range sessions {
+		machine := *session.machine
+		if session.repeatAt == 0 {
+			session.repeatAt = max(session.timer.dueAt, now)
+		}
+		if interval := machine.GetTransmitInterval(); interval != 0 && !session.applied.isCut {
+			if now >= session.repeatAt {
+				encoded := machine.BuildPacket().Encode()
+				session.sender.Send(encoded[:])
+				session.repeatAt = now.Add(applyJitter(interval, machine.parameters.Multiplier, 0))
+			}
+			next = monotonic.GetEarlierDeadline(next, session.repeatAt)
+		}
+	}
+	return next
 }
 
 // Inherit continues the session of state that has discriminator. pathFailed is its SessionConfig.PathFailed.

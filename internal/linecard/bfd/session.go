@@ -46,6 +46,8 @@ type Session struct {
 	lastArrival monotonic.Time
 	// isFlagSet is the value last stored in PathFailed, which a successor may share.
 	isFlagSet bool
+	// repeatAt is 0, or when the cycles of a suspended engine transmit next. They change no other field.
+	repeatAt monotonic.Time `handover:"-"`
 	// The engine's exchange lock guards requested and published.
 	requested settings
 	published Status

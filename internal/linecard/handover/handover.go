@@ -141,7 +141,8 @@ type reply struct{ failure string }
 // Reply tells the old process the result of a step, and returns that.
 func (c Channel) Reply(result error) error {
 	if result != nil {
-		return errors.Join(result, Send(c, &reply{result.Error()}))
+		_ = Send(c, &reply{result.Error()}) // The old process also notices the exit that follows.
+		return result
 	}
 	return Send(c, &reply{})
 }
@@ -150,7 +151,7 @@ func (c Channel) Reply(result error) error {
 func (c Channel) AwaitReply() error {
 	answer, err := Receive[reply](c)
 	switch {
-	case errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET):
+	case IsClosed(err):
 		return errors.New("the successor has exited")
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return errors.New("the successor has not answered in time")
@@ -158,6 +159,11 @@ func (c Channel) AwaitReply() error {
 		return fmt.Errorf("the successor has failed: %s", answer.failure)
 	}
 	return err
+}
+
+// IsClosed reports whether err shows that the other end of a channel is closed.
+func IsClosed(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
 }
 
 // SendDescriptors gives the other process copies of descriptors.

@@ -77,8 +77,9 @@ type connection struct {
 	// changed is signaled when attached, isEnding or isSuspended changes.
 	changed  *sync.Cond `handover:"-"`
 	isEnding bool
-	// isSuspended keeps relayInput from a read. isReading is set from the start of one until input has its bytes.
-	isSuspended, isReading bool
+	// isSuspended keeps relayInput from a read. isReading is set from the start of one until input has its bytes,
+	// and isInterrupted if it has been given a deadline.
+	isSuspended, isReading, isInterrupted bool
 	// isDeliveryRequired is requiresDelivery of the NOTIFICATION that ends the connection.
 	isDeliveryRequired bool
 	input              inputLog

@@ -43,7 +43,7 @@ func (c *connection) relayInput(pacing readPacing) {
 // forwardInput blocks while no processor reads, and reports false once c is ending.
 func (c *connection) forwardInput(input []byte) bool {
 	c.mutex.Lock()
-	c.isReading = false
+	c.endRead()
 	c.input.append(input)
 	c.opening.addInput(input)
 	receiver, hasRoom := c.attached, c.isProtected() && c.input.retained.Len() < maxUnattendedInput

@@ -132,6 +132,7 @@ func (c *connection) interruptRead() (isDone bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isReading && !c.isEnding {
+		c.isInterrupted = true
 		_ = c.neighborSide.SetReadDeadline(time.Unix(1, 0))
 	}
 	return c.isEnding || c.attached == nil || c.isDrained()
@@ -154,10 +155,15 @@ func (c *connection) beginRead() {
 func (c *connection) finishRead(err error) (wasInterrupted bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isReading = false
-	if wasInterrupted = errors.Is(err, os.ErrDeadlineExceeded) && !c.opening.isReoffered; wasInterrupted {
+	return c.endRead() && errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// endRead removes the deadline of interruptRead, and reports whether there was one. It requires mutex.
+func (c *connection) endRead() (wasInterrupted bool) {
+	if c.isInterrupted {
 		_ = c.neighborSide.SetReadDeadline(time.Time{})
 	}
+	wasInterrupted, c.isReading, c.isInterrupted = c.isInterrupted, false, false
 	return wasInterrupted
 }
 

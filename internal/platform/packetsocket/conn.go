@@ -54,22 +54,13 @@ type Conn struct {
 // Listen returns a socket for a Reader. It gets the frames of etherType that are addressed to the
 // MAC address of the device. Linux caps bufferSize, in bytes, at net.core.rmem_max.
 func Listen(deviceIndex int, etherType uint16, bufferSize int) (*Conn, error) {
-	name := fmt.Sprintf("packet %d %#04x", deviceIndex, etherType)
-	if descriptor, isInherited := inherit.Take(name); isInherited {
-		inherit.Offer(name, descriptor)
-		return &Conn{descriptor, deviceIndex}, nil
-	}
-	conn, err := openConn(deviceIndex, etherType, func(c *Conn) error {
+	return openConn(deviceIndex, etherType, func(c *Conn) error {
 		return errors.Join(
 			unix.SetsockoptInt(c.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferSize),
 			unix.SetsockoptInt(c.descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 			c.IgnoreDestinations(nil),
 		)
 	})
-	if err == nil {
-		inherit.Offer(name, conn.descriptor)
-	}
-	return conn, err
 }
 
 // OpenSender returns a socket for a Writer. Linux caps bufferSize, in bytes, at net.core.wmem_max.
@@ -80,7 +71,13 @@ func OpenSender(deviceIndex, bufferSize int) (*Conn, error) {
 }
 
 // openConn calls configure before the socket can receive a frame. With etherType 0 it never does.
+// It prefers an inherited socket, which keeps its options.
 func openConn(deviceIndex int, etherType uint16, configure func(*Conn) error) (*Conn, error) {
+	name := fmt.Sprintf("packet %d %#04x", deviceIndex, etherType)
+	if descriptor, isInherited := inherit.Take(name); isInherited {
+		inherit.Offer(name, descriptor)
+		return &Conn{descriptor, deviceIndex}, nil
+	}
 	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a packet socket, which needs CAP_NET_RAW: %w", err)
@@ -94,6 +91,7 @@ func openConn(deviceIndex int, etherType uint16, configure func(*Conn) error) (*
 		err = errors.Join(err, c.Close())
 		return nil, fmt.Errorf("open a packet socket for EtherType %#04x on device %d: %w", etherType, deviceIndex, err)
 	}
+	inherit.Offer(name, descriptor)
 	return c, nil
 }
 

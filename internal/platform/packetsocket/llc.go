@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
+	"nsfr/internal/platform/inherit"
 	"nsfr/internal/platform/socketfilter"
 )
 
@@ -134,6 +135,9 @@ func sendFromDevice(descriptor int, header Header, frame []byte) error {
 // Close ends Serve.
 func (c *LLCConn) Close() (err error) {
 	for _, file := range c.files {
+		if raw, rawErr := file.SyscallConn(); rawErr == nil {
+			_ = raw.Control(func(descriptor uintptr) { inherit.Withdraw(int(descriptor)) }) // It fails only after an earlier Close.
+		}
 		err = errors.Join(err, file.Close())
 	}
 	return err

@@ -106,6 +106,24 @@ func (b *handoverBed) setFailpoint(name string) (remove func()) {
 	return func() { os.Remove(path) }
 }
 
+// holdHandover starts a handover of card 0 that waits at step until finishHandover. It may succeed or fail.
+func (b *handoverBed) holdHandover(step string) (finishHandover func()) {
+	remove := b.setFailpoint("handover-" + step + "-blocks")
+	countStarts := func() int { return len(b.listLogLines("handover started")) }
+	startCount := countStarts()
+	var command sync.WaitGroup
+	command.Go(func() {
+		_, err := b.tryCommand("upgrade", "card", "0")
+		b.t.Log(step, err)
+	})
+	waitForValue(b.t, "the number of handovers", countStarts, startCount+1)
+	time.Sleep(150 * time.Millisecond)
+	return func() {
+		remove()
+		command.Wait()
+	}
+}
+
 func checkRepeatedHandovers(r *router, prefixCount, handoverCount int, churnPause time.Duration) {
 	b := newHandoverBed(r, prefixCount)
 	b.start()
@@ -177,19 +195,11 @@ func TestTakeoverAtEachStepOfAHandover(t *testing.T) {
 	stopChurn := b.startChurn(100 * time.Millisecond)
 	for _, step := range []string{"new-built", "old-drained", "old-frozen", "new-running", "old-committed"} {
 		b.waitUntilReady()
-		previous, remove := b.getRedundancy(), b.setFailpoint("handover-"+step+"-blocks")
-		startCount := len(b.listLogLines("handover started"))
-		var command sync.WaitGroup
-		command.Go(func() {
-			_, err := b.tryCommand("upgrade", "card", "0")
-			t.Log(step, err)
-		})
-		waitUntil(t, defaultTimeout, "the start of the handover", func() bool { return len(b.listLogLines("handover started")) > startCount })
-		time.Sleep(150 * time.Millisecond)
+		previous := b.getRedundancy()
+		finishHandover := b.holdHandover(step)
 		b.killProcesses(processorNames[previous.Slot])
 		time.Sleep(30 * time.Millisecond)
-		remove()
-		command.Wait()
+		finishHandover()
 		b.waitForTakeover(previous)
 	}
 	stopChurn()
@@ -241,4 +251,56 @@ func TestLossOfTheOldProcessIsAtWorstACrash(t *testing.T) {
 	pid, _ := b.readPID("card-0")
 	b.stopSupervisor(syscall.SIGTERM)
 	assertEqual(t, "the existence of the card's process", syscall.Kill(pid, 0) == nil, false)
+}
+
+// TestHardClearDuringAHandover ends a session while the card's relay is suspended.
+func TestHardClearDuringAHandover(t *testing.T) {
+	b := newHandoverBed(newRouter(t), 1000)
+	b.useFailpointsBinary()
+	b.start()
+	b.stopProbes()
+	for index, step := range []string{"old-drained", "old-frozen", "new-running", "old-committed"} {
+		b.waitUntilReady()
+		finishHandover := b.holdHandover(step)
+		var command sync.WaitGroup
+		command.Go(func() {
+			if _, err := b.tryCommand("clear", "bgp", b.source.neighbor["address"].(netip.Addr).String(), "hard"); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(150 * time.Millisecond)
+		finishHandover()
+		command.Wait()
+		waitForValue(t, "the number of NOTIFICATIONs", b.source.countNotifications, index+1)
+		waitUntil(t, defaultTimeout, "the next session", b.source.isEstablished)
+	}
+	b.receiver.requireFirstSession()
+}
+
+// TestHandoverKeepsAHoldDown also requires that a successor detects BFD failures, and counts the earlier ones.
+func TestHandoverKeepsAHoldDown(t *testing.T) {
+	b := newHandoverBed(newRouter(t), 10)
+	b.start()
+	b.stopProbes()
+	isShown := func(text string) func() bool {
+		return func() bool { return strings.Contains(b.describeCommand("show", "cards"), text) }
+	}
+	for _, reason := range []string{"BFD is down", "held down"} {
+		waitUntil(t, defaultTimeout, "the session", b.source.isEstablished)
+		b.handOver(0)
+		b.bfdPeers[0].setStopped(true)
+		waitUntil(t, defaultTimeout, reason, isShown(reason))
+		b.handOver(0)
+		assertEqual(t, "the presence of "+reason, isShown(reason)(), true)
+		b.bfdPeers[0].setStopped(false)
+		waitUntil(t, defaultTimeout, "BFD Up", b.bfdPeers[0].isUp)
+	}
+	upTime := time.Now()
+	time.Sleep(3 * time.Second)
+	b.handOver(0)
+	waitUntil(t, defaultTimeout, "the end of the hold", func() bool { return !isShown("held down")() })
+	if holdTime := time.Since(upTime); holdTime < 7*time.Second || holdTime > 10500*time.Millisecond {
+		t.Errorf("the port was held down for %v, expected 8 s", holdTime)
+	}
+	b.receiver.requireFirstSession()
 }
