@@ -95,6 +95,7 @@ func TestOnlyAnExecutableWithACommonProtocolReplacesTheKeptOne(t *testing.T) {
 		{"no report", "second"},
 		{"", "second"},
 		{`{"oldest_fabric_protocol": 4, "fabric_protocol": 5, "version": "third"}`, "third"},
+		{`{"oldest_fabric_protocol": 5, "fabric_protocol": 6, "version": "fourth"}`, "third"},
 	} {
 		os.Remove(path)
 		if step.installed != "" {

@@ -95,9 +95,14 @@ func (e *executable) checkSuccessor(next *executable) error {
 		return err
 	}
 	// If e itself cannot run, next is the only chance.
-	if versions, err := e.readVersions(); err == nil {
-		if _, err := versions.Negotiate(nextVersions); err != nil {
-			return fmt.Errorf("%s speaks fabric protocol %s, and the router speaks %s", next.file.Name(), nextVersions, versions)
+	versions, err := e.readVersions()
+	if err != nil {
+		return nil //nolint:nilerr
+	}
+	// An upgrade replaces the supervisor last, so it stands for the processes that are older than e.
+	for _, running := range []fabric.Versions{versions, fabric.GetOwnVersions()} {
+		if _, err := running.Negotiate(nextVersions); err != nil {
+			return fmt.Errorf("%s speaks fabric protocol %s, and the router speaks %s", next.file.Name(), nextVersions, running)
 		}
 	}
 	return nil

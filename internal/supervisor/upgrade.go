@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -16,6 +17,8 @@ import (
 
 const (
 	selectionInterval = time.Second
+	// maximumStartCount allows for one supervisor that is killed from outside during its first selectionInterval.
+	maximumStartCount = 2
 	// logDelay lets the log queue drain before the process is replaced.
 	logDelay = 50 * time.Millisecond
 )
@@ -34,13 +37,13 @@ func followUpgrades(ctx context.Context, options Options) {
 			continue
 		}
 		own, err := release.GetOwnDigest()
-		switch {
-		case err == nil && own != selection.Digest:
-			options.Logger.Info("the supervisor continues with the selected executable", "sha256", selection.Digest)
-			err = replaceProcess(ctx, releases, selection.Digest)
-		case err == nil && selection.AwaitsSupervisor:
+		if err == nil && own != selection.Digest {
+			err = changeExecutable(ctx, options, selection)
+		} else if err == nil && (selection.AwaitsSupervisor || selection.SupervisorStartCount > 0) {
 			err = releases.Update(func(current *release.Selection) error {
-				current.AwaitsSupervisor = current.AwaitsSupervisor && current.Digest != own
+				if current.Digest == own {
+					current.AwaitsSupervisor, current.SupervisorStartCount = false, 0
+				}
 				return nil
 			})
 		}
@@ -49,6 +52,27 @@ func followUpgrades(ctx context.Context, options Options) {
 			options.Logger.Error("the supervisor cannot finish the upgrade", "error", err)
 		}
 	}
+}
+
+// changeExecutable keeps the running executable once the selected one has failed maximumStartCount times.
+// Otherwise the service manager would restart this supervisor, and it would change again, without end.
+func changeExecutable(ctx context.Context, options Options, selection release.Selection) error {
+	releases := options.getReleases()
+	if selection.SupervisorStartCount < maximumStartCount {
+		options.Logger.Info("the supervisor continues with the selected executable", "sha256", selection.Digest)
+		_ = releases.Update(func(current *release.Selection) error { // A full disk must not prevent the change.
+			current.SupervisorStartCount++
+			return nil
+		})
+		return replaceProcess(ctx, releases, selection.Digest)
+	}
+	failure := fmt.Errorf("the supervisor has failed %d times with the executable %.12s", maximumStartCount, selection.Digest)
+	return errors.Join(failure, releases.Update(func(current *release.Selection) error {
+		if current.Digest == selection.Digest && !current.IsOnTrial {
+			current.Failure, current.AwaitsSupervisor = failure.Error(), false
+		}
+		return nil
+	}))
 }
 
 // replaceProcess returns only if it fails, or if the router has begun to stop.
@@ -67,8 +91,9 @@ func replaceProcess(ctx context.Context, releases release.Store, digest string) 
 }
 
 // revertUpgrade ends the trial of an executable after a crash of a process. A SIGKILL from outside says nothing about it.
+// A card outlives a successor that fails, and the command decides how often to repeat that handover.
 func (c *child) revertUpgrade(report *crashreport.Report) {
-	if report.Cause == crashreport.CauseSignal && strings.HasPrefix(report.Detail, "SIGKILL") {
+	if c.handoverChannel != nil || report.Cause == crashreport.CauseSignal && strings.HasPrefix(report.Detail, "SIGKILL") {
 		return
 	}
 	failure := fmt.Sprintf("%s has crashed during the upgrade: %s (%s)", report.Process, report.Cause, report.Detail)

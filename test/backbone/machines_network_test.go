@@ -9,10 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
@@ -176,46 +174,14 @@ func (n *machineNetwork) requireCommits() {
 // startChurn makes a further neighbor announce and withdraw routeCount routes in turns, which the first one receives.
 // The result ends that with all of them announced, and waits until the first neighbor agrees.
 func (n *machineNetwork) startChurn(routeCount int) (finish func()) {
-	source := testbed.NewNamespace(n.t, "source")
-	testbed.Connect("feed", source, n.cards.Namespace)
-	source.AddAddresses("feed", "198.51.100.2/24")
-	var routes strings.Builder
-	for index := range routeCount {
-		fmt.Fprintf(&routes, "route 100.%d.%d.0/24 blackhole;\n", index/256, index%256)
-	}
-	source.StartBIRD(`log stderr all; router id 198.51.100.2; protocol device {} protocol static burst { ipv4; ` + routes.String() + `}
-protocol bgp feed { local as 64502; neighbor 198.51.100.1 as 64500; connect delay time 1; graceful restart off;
-  ipv4 { import all; export all; }; }`)
-	const feed = "  - {name: feed, card: 2, device: feed, ipv4: 198.51.100.1/24, bfd: {disabled: true}}\n"
-	n.text = editConfig(n.t, n.text, "neighbors:\n", feed+"neighbors:\n  - {address: 198.51.100.2, as: 64502, import: accept}\n")
+	source := connectBurstSource(n.cards.Namespace, routeCount)
+	n.text = editConfig(n.t, n.text, "neighbors:\n", getBurstInterface(2)+"neighbors:\n"+burstNeighbor)
 	n.commit(n.cards)
-	waitForRoutes := func() {
-		testbed.WaitUntil(n.t, "the neighbor has the source's routes", func() bool {
-			output, _ := n.neighbor.RunBIRDCommand("show route where bgp_path.last = 64502 count") // An error has no count.
-			return strings.Contains(output, fmt.Sprintf("\n%d of ", routeCount))
-		})
-	}
-	waitForRoutes()
-	stopped := make(chan struct{})
-	var group sync.WaitGroup
-	group.Go(func() {
-		for {
-			select {
-			case <-stopped:
-				return
-			case <-time.After(250 * time.Millisecond):
-				_, _ = source.RunBIRDCommand("restart burst") // finish checks the result.
-			}
-		}
-	})
-	stop := sync.OnceFunc(func() {
-		close(stopped)
-		group.Wait()
-	})
-	n.t.Cleanup(stop)
+	source.waitForRoutes(n.neighbor, routeCount)
+	stop := source.startBurst()
 	return func() {
 		stop()
-		waitForRoutes()
+		source.waitForRoutes(n.neighbor, routeCount)
 		log := source.Run("cat", source.GetPath("bird.log"))
 		if regexp.MustCompile(`feed: (Error|Received: [^C]|Received: Cease)`).MatchString(log) {
 			n.t.Errorf("the source has noticed a failure:\n%s", log)

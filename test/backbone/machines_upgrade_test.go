@@ -3,7 +3,6 @@
 package backbone
 
 import (
-	"bufio"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -14,8 +13,6 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/crashreport"
-	"nsfr/internal/platform/release"
-	"nsfr/internal/supervisor"
 	"nsfr/test/testbed"
 )
 
@@ -27,41 +24,28 @@ func writeExecutable(m *machine, name string) (path string) {
 	return m.GetPath(name)
 }
 
-// requireExecutable checks the supervisors and the processors.
+// requireExecutable checks every process of the three machines.
 func (n *machineNetwork) requireExecutable(path string) {
 	n.t.Helper()
-	expected, err := release.HashFile(path)
-	testbed.RequireNoError(n.t, err)
 	for _, m := range n.machines {
-		directories := []string{m.GetPath("state")}
-		if m != n.cards {
-			directories = append(directories, m.GetProcessDirectory(m.id.GetFirstMember()))
+		members := []fabric.Member{m.id.GetFirstMember()}
+		if m == n.cards {
+			members = listMembers(4)[fabric.ProcessorCount:]
 		}
-		for _, directory := range directories {
-			pid, _ := supervisor.FindProcess(directory)
-			if actual, err := release.HashFile(fmt.Sprintf("/proc/%d/exe", pid)); actual != expected {
-				n.t.Errorf("the process of %s runs the executable %s (%v), expected %s", directory, actual, err, expected)
-			}
-		}
+		requireExecutable(m.Router, path, members)
 	}
 }
 
 // upgradeWithFault calls fault as soon as the command has reported step.
 func (n *machineNetwork) upgradeWithFault(path, step string, fault func(command *os.Process)) error {
-	command := n.cards.NewCommand(testbed.BinaryPath, "upgrade", path, "--config", n.cards.GetPath("router.yaml"))
-	progress, err := command.StderrPipe()
-	testbed.RequireNoError(n.t, err)
-	testbed.RequireNoError(n.t, command.Start())
-	var output []string
-	for lines := bufio.NewScanner(progress); lines.Scan(); {
-		output = append(output, lines.Text())
-		if fault != nil && strings.Contains(lines.Text(), step) {
-			fault(command.Process)
+	output, err := runUpgrade(n.cards.Router, path, func(line string, command *os.Process) {
+		if fault != nil && strings.Contains(line, step) {
+			fault(command)
 			fault = nil
 		}
-	}
-	if err := command.Wait(); err != nil || fault != nil {
-		return fmt.Errorf("upgrade with a fault at %q: %w\n%s", step, err, strings.Join(output, "\n"))
+	})
+	if err != nil || fault != nil {
+		return fmt.Errorf("upgrade with a fault at %q: %w\n%s", step, err, output)
 	}
 	return nil
 }
@@ -72,7 +56,7 @@ func TestUpgradeOfThreeMachinesLosesNoPacket(t *testing.T) {
 	n.router.WaitUntilReady()
 	requireUndisturbed := n.watchTraffic()
 
-	first := writeExecutable(n.cards, "first")
+	first := buildExecutable(t, nextVersions)
 	if n.upgradeWithFault(first, "restarting the standby", func(command *os.Process) { _ = command.Kill() }) == nil {
 		t.Fatal("the upgrade has succeeded although its command was killed")
 	}

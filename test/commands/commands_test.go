@@ -47,13 +47,11 @@ func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"nsfr": runCommand})
 }
 
-// failingSuffix ends a copy of this executable that passes every check of an upgrade, and then fails as a processor.
-const failingSuffix = "fails as a processor\n"
-
+// runCommand lets a copy of this executable that ends with "fails as a SUBCOMMAND" pass every check of an upgrade, and then fail.
 func runCommand() {
-	if len(os.Args) > 1 && os.Args[1] == "processor" && hasSuffix(release.OwnPath, failingSuffix) {
+	if len(os.Args) > 1 && hasSuffix(release.OwnPath, "fails as a "+os.Args[1]+"\n") {
 		_ = crashreport.Start() // The script checks the report.
-		panic(failingSuffix)
+		panic("fails as a " + os.Args[1])
 	}
 	os.Exit(cli.Execute())
 }

@@ -54,12 +54,17 @@ func Check(ctx context.Context, client *api.Client, executable Executable) (plan
 		origin = statuses[index] // An earlier attempt has got as far as the switchover.
 	}
 	plan = Plan{From: origin.RunningVersion.Version, To: active.RunningVersion.Version, Origin: origin.Running}
-	plan.IsNeeded = plan.Origin != executable.Digest || slices.ContainsFunc(statuses, func(status api.ExecutableStatus) bool {
-		return status.IsOnTrial || status.AwaitsSupervisor || status.Digest != "" && status.Digest != executable.Digest
+	isInProgress := slices.ContainsFunc(statuses, func(status api.ExecutableStatus) bool {
+		return status.IsOnTrial || status.AwaitsSupervisor || status.SupervisorStartCount > 0
 	})
-	if !plan.IsNeeded {
+	selectsAnother := slices.ContainsFunc(statuses, func(status api.ExecutableStatus) bool {
+		return status.Digest != "" && status.Digest != executable.Digest
+	})
+	if plan.IsNeeded = plan.Origin != executable.Digest || isInProgress || selectsAnother; !plan.IsNeeded {
 		return plan, nil
-	} else if err := checkReadiness(redundancy); err != nil {
+	}
+	// An interrupted upgrade can itself be why the router is not ready, so it may be continued or undone. Run waits where it must.
+	if err := checkReadiness(redundancy); err != nil && !isInProgress && statuses[0].Running == statuses[1].Running {
 		return plan, err
 	}
 	for _, agent := range agents {
@@ -110,6 +115,5 @@ func listStatuses(ctx context.Context, client *api.Client, cardCount int) (statu
 
 // findOutdated returns the index of the first process that does not run the executable with digest, or -1.
 func findOutdated(statuses []api.ExecutableStatus, digest string) int {
-	statuses = statuses[:fabric.ProcessorCount] // No card implements api.CardUpgrader yet.
 	return slices.IndexFunc(statuses, func(status api.ExecutableStatus) bool { return status.Running != digest })
 }

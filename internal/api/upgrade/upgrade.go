@@ -6,6 +6,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func (u *upgrader) advance(ctx context.Context) (isFinished bool, err error) {
 		}
 	}
 	statuses, err := listStatuses(ctx, u.client, u.cardCount)
-	if err := errors.Join(u.checkSelection(statuses), err); err != nil {
+	if err := cmp.Or(u.checkSelection(statuses), err); err != nil {
 		return false, err
 	} else if !u.isSelected {
 		return false, u.selectExecutable(ctx, statuses)
@@ -125,10 +126,10 @@ func (u *upgrader) advance(ctx context.Context) (isFinished bool, err error) {
 func (u *upgrader) checkSelection(statuses []api.ExecutableStatus) error {
 	for _, status := range statuses {
 		switch {
-		case !u.isSelected || status.Running == "" || status.Digest == u.digest:
+		case !u.isSelected || status.Running == "":
 		case status.Failure != "":
 			return permanentError(status.Failure + " (`nsfr show crashes 1` has the details)")
-		default:
+		case status.Digest != u.digest:
 			return ErrSuperseded
 		}
 	}
@@ -161,6 +162,9 @@ func (u *upgrader) restartStandby(ctx context.Context, standby fabric.Member) er
 	process, err := u.client.GetProcess(ctx, standby)
 	if err != nil {
 		return err
+	}
+	if view, err := u.client.GetProcessorRedundancy(ctx, standby.Slot()); err != nil || view.SupervisorLost {
+		return cmp.Or(err, fmt.Errorf("no supervisor would replace %s", standby))
 	}
 	// The status that asked for this restart may be that of the previous process.
 	if status, err := u.client.GetExecutableStatus(ctx, standby); err != nil || status.Running == u.digest {

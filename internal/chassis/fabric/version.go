@@ -75,7 +75,11 @@ func (e *VersionError) Error() string {
 
 // GetCommonVersion returns the newest version that every process of the router speaks, according to
 // the latest handshake with each. A process that has had none counts with the oldest version of this one.
+// A nil endpoint has no other process.
 func (e *Endpoint) GetCommonVersion() int {
+	if e == nil {
+		return GetOwnVersions().Newest
+	}
 	common := e.versions.Newest
 	for index := range e.addresses {
 		if Member(index) != e.self {

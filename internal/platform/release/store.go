@@ -68,10 +68,12 @@ type Selection struct {
 	// Previous is the Digest to return to.
 	Previous  string `json:"previous"`
 	IsOnTrial bool   `json:"on_trial"`
-	// Failure says why the last trial was reverted.
+	// Failure says why the last trial was reverted, or why the supervisor does not run the selected executable.
 	Failure string `json:"failure"`
 	// AwaitsSupervisor is set from the end of a trial until the supervisor runs the selected executable.
 	AwaitsSupervisor bool `json:"awaits_supervisor"`
+	// SupervisorStartCount counts the supervisors that have changed to the selected executable since one survived that.
+	SupervisorStartCount int `json:"supervisor_start_count"`
 	// Installed identifies the installed file that the selection replaces.
 	Installed string `json:"installed"`
 }
@@ -174,7 +176,7 @@ func (s Store) Select(digest, previous string) error {
 		} else if !selection.IsOnTrial {
 			selection.Previous = selection.Digest
 		}
-		selection.Digest, selection.IsOnTrial, selection.Failure = digest, true, ""
+		selection.Digest, selection.IsOnTrial, selection.Failure, selection.SupervisorStartCount = digest, true, "", 0
 		return nil
 	})
 }
