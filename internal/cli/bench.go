@@ -19,6 +19,7 @@ func newBenchCommand() *cobra.Command {
 	return newCommandGroup("bench", "Measure one router under load, and check every promise",
 		newBenchSwitchoverCommand(),
 		newBenchChurnCommand(),
+		newBenchUpgradeCommand(),
 		newBenchForwardingCommand(),
 		newBenchRepairCommand(),
 		newBenchISISCommand(),

@@ -102,6 +102,8 @@ type Result struct {
 	VisibleEffects []deployed.Effect
 	// Directory is empty if the run's files were deleted.
 	Directory string
+	// forbiddenFigures names the figures that are a violation unless they are 0.
+	forbiddenFigures []string
 }
 
 func (r *Result) addRun(run Figures) {
@@ -112,7 +114,10 @@ func (r *Result) addRun(run Figures) {
 
 // HasViolation reports whether the checker found a violated promise, or a failure was visible.
 func (r *Result) HasViolation() bool {
-	return len(r.VisibleEffects) > 0 || r.Check != nil && r.Check.HasViolation()
+	hasForbiddenFigure := slices.ContainsFunc(r.Figures, func(figure Figure) bool {
+		return figure.Value > 0 && slices.Contains(r.forbiddenFigures, figure.Name)
+	})
+	return hasForbiddenFigure || len(r.VisibleEffects) > 0 || r.Check != nil && r.Check.HasViolation()
 }
 
 // MarshalJSON implements json.Marshaler. The figures are top-level keys.
