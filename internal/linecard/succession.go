@@ -178,7 +178,7 @@ func (s *succession) startSlowPath() {
 	s.server.EndInheritedStream()
 	s.resumeListeners()
 	s.wakeup.Notify()
-	time.AfterFunc(cleanupDelay, s.card.releaseInheritance)
+	time.AfterFunc(cleanupDelay, s.releaseInheritance)
 	s.logger.Info("the card continues the work of its predecessor", "predecessor_pid", s.state.pid)
 }
 
