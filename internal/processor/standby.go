@@ -39,6 +39,9 @@ func (p *processor) serveStandby(connection net.Conn, _ fabric.Member) {
 			return nil, err
 		}
 		a.holdDown(fatalNeighbor)
+		if !a.takeover.getStatus().Graceful {
+			return a.replication, nil // A standby that precedes the first handshakes needs no copy.
+		}
 		select {
 		case <-a.takeover.converged:
 		case <-time.After(time.Until(a.takeover.startTime.Add(maxStandbyDelay))):

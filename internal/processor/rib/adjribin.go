@@ -301,7 +301,7 @@ func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 	}
 	in.countChanges(cells, previous)
 	passing, urgent := in.filterChanges(ids, cells, previous, scratch[len(ids):])
-	in.table.markEachDirty(passing, previous)
+	in.table.markImported(passing, urgent, previous)
 	if len(urgent) > 0 {
 		in.table.urgent.add(in.neighbor.source, urgent)
 	}

@@ -76,6 +76,6 @@ func (n *Neighbor) GetCounters() NeighborCounters {
 // HasPendingChanges reports whether a change awaits selection, the cards or the
 // next publication, or is being encoded. It tests the stages in that order.
 func (r *RIB) HasPendingChanges() bool {
-	return r.hasOutdatedPrefixes() || r.tables[route.IPv4].hasDirty.Load() || r.tables[route.IPv6].hasDirty.Load() ||
+	return r.hasOutdatedPrefixes() || r.tables[route.IPv4].awaitsSelection() || r.tables[route.IPv6].awaitsSelection() ||
 		r.selector.isRunning.Load() || len(r.publisher.getQueue()) > 0 || r.exporter.encodingCount.Load() > 0
 }

@@ -38,6 +38,7 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 			}
 		}
 		if check.laggingSources.Len() > 0 {
+			t.markTransferredDirty()
 			t.selectAtOnce(t.takeDirty(nil)) // The check needs the selection of all replayed input.
 		}
 		t.updateMirror()

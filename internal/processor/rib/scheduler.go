@@ -3,6 +3,8 @@ package rib
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 const (
@@ -71,6 +73,8 @@ type importScheduler struct {
 	virtualTime uint64
 	// waiters is in ascending order of start time.
 	waiters []*scheduledStream
+	// contentionTime is nil, or when a table transfer last found every core taken. Its readers need no mutex.
+	contentionTime atomic.Pointer[time.Time]
 }
 
 // scheduledStream is the state of one stream in an importScheduler, whose mutex guards it.
@@ -93,6 +97,9 @@ type turnResult struct {
 func (s *importScheduler) startTurn(stream *scheduledStream, inputSize int, streamClosed, ribClosed <-chan struct{}) (credit int) {
 	s.update(func() {
 		stream.backlog.inputSize, stream.startTime = inputSize, max(stream.startTime, s.virtualTime)
+		if s.backlog.freeCoreCount <= 0 && inputSize >= minBulkTurnSize {
+			s.contentionTime.Store(new(time.Now()))
+		}
 		position := len(s.waiters)
 		for position > 0 && s.waiters[position-1].startTime > stream.startTime {
 			position--
@@ -135,6 +142,12 @@ func (s *importScheduler) finishTurn(stream *scheduledStream, result turnResult)
 		needsPass = stream.backlog.withdrawalCount >= maxUnselectedWithdrawals
 	})
 	return needsPass
+}
+
+// isSaturated reports whether the cores limit the table transfers.
+func (s *importScheduler) isSaturated() bool {
+	contentionTime := s.contentionTime.Load()
+	return contentionTime != nil && time.Since(*contentionTime) < saturationTimeout
 }
 
 // startPass states that selection has taken all prefixes that are dirty.

@@ -247,6 +247,7 @@ func (s *selector) mustInterrupt() bool {
 
 func (t *table) selectPending() {
 	selector := &t.rib.selector
+	t.updateTransferred()
 	t.pruneUrgent()
 	defer t.pruneUrgent()
 	selector.ids = t.takeDirty(selector.ids[:0])

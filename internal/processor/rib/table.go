@@ -34,6 +34,8 @@ type table struct {
 	dirty    paged.Array[atomic.Uint64]
 	hasDirty atomic.Bool
 	urgent   urgentQueue
+	// transferred holds further prefixes that await selection. takeDirty removes its own from it.
+	transferred transferSet
 	// isCompactionScheduled is set by scheduleCompaction until it sets isCompactionDue.
 	isCompactionScheduled, isCompactionDue atomic.Bool
 	// hasAbandonedEntries requests selectAbandonedEntries.
@@ -139,6 +141,7 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		attributes:   intern.NewStore(&r.pool),
 		isRecovering: isRecovering,
 	}
+	t.transferred.words = paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64)
 	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
 	t.export.groups = make(map[groupID]*updateGroup)
 	if r.isStandby.Load() {
@@ -150,6 +153,7 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		t.filters.Grow(idCount)
 		t.minTieBreaks.Grow(idCount)
 		t.dirty.Grow(idCount / 64)
+		t.transferred.words.Grow(idCount / 64)
 		t.states.Grow(idCount)
 		t.export.attributeIDs.Grow(idCount)
 	})
@@ -183,18 +187,26 @@ func (t *table) markDirty(id uint32) {
 	t.setDirtyBits(id/64, 1<<(id%64))
 }
 
-// markEachDirty is markDirty for each of ids, with one atomic operation for
-// those in a row that share a word. scratch is as long as ids.
+// markEachDirty is markDirty for each of ids. scratch is as long as ids.
 func (t *table) markEachDirty(ids, scratch []uint32) {
+	if setEachBit(&t.dirty, ids, scratch); len(ids) > 0 && !t.hasDirty.Load() {
+		t.hasDirty.Store(true)
+	}
+}
+
+// setEachBit needs one atomic operation for the ids in a row that share a word.
+func setEachBit(words *paged.Array[atomic.Uint64], ids, scratch []uint32) {
 	wordIndexes := scratch[:len(ids)]
 	for position, id := range ids {
 		wordIndexes[position] = id / 64
 	}
-	t.dirty.Prefetch(wordIndexes)
+	words.Prefetch(wordIndexes)
 	var mask uint64
 	for position, wordIndex := range wordIndexes {
 		if mask |= 1 << (ids[position] % 64); position+1 == len(ids) || wordIndexes[position+1] != wordIndex {
-			t.setDirtyBits(wordIndex, mask)
+			if word := words.At(wordIndex); word.Load()&mask != mask {
+				word.Or(mask)
+			}
 			mask = 0
 		}
 	}
@@ -235,7 +247,11 @@ func (t *table) takeDirty(ids []uint32) []uint32 {
 		if t.dirty.At(index).Load() == 0 {
 			continue
 		}
-		for word := t.dirty.At(index).Swap(0); word != 0; word &= word - 1 {
+		word := t.dirty.At(index).Swap(0)
+		if transferred := t.transferred.words.At(index); transferred.Load()&word != 0 {
+			transferred.And(^word)
+		}
+		for ; word != 0; word &= word - 1 {
 			ids = append(ids, index*64+uint32(bits.TrailingZeros64(word)))
 		}
 	}
