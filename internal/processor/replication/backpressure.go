@@ -22,6 +22,7 @@ func (l *Log) WaitForStandby(size int, cancelled <-chan struct{}) {
 	for {
 		s.mutex.Lock()
 		l.isImportingBulk = size >= bulkInputSize
+		l.postponeFirstTransfer()
 		timeout, batchTaken := l.getBackpressureTimeout(), s.batchTaken
 		s.mutex.Unlock()
 		if timeout <= 0 {

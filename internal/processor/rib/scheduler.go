@@ -73,7 +73,7 @@ type importScheduler struct {
 	virtualTime uint64
 	// waiters is in ascending order of start time.
 	waiters []*scheduledStream
-	// contentionTime is nil, or when a table transfer last found every core taken. Its readers need no mutex.
+	// contentionTime is nil, or when a table transfer last found as many streams ahead of it as there are cores.
 	contentionTime atomic.Pointer[time.Time]
 }
 
@@ -97,7 +97,7 @@ type turnResult struct {
 func (s *importScheduler) startTurn(stream *scheduledStream, inputSize int, streamClosed, ribClosed <-chan struct{}) (credit int) {
 	s.update(func() {
 		stream.backlog.inputSize, stream.startTime = inputSize, max(stream.startTime, s.virtualTime)
-		if s.backlog.freeCoreCount <= 0 && inputSize >= minBulkTurnSize {
+		if len(s.waiters) >= s.backlog.freeCoreCount && inputSize >= minBulkTurnSize {
 			s.contentionTime.Store(new(time.Now()))
 		}
 		position := len(s.waiters)
@@ -144,7 +144,9 @@ func (s *importScheduler) finishTurn(stream *scheduledStream, result turnResult)
 	return needsPass
 }
 
-// isSaturated reports whether the cores limit the table transfers.
+// IsImportSaturated reports whether the cores limit the table transfers. It takes no lock.
+func (r *RIB) IsImportSaturated() bool { return r.importer.scheduler.isSaturated() }
+
 func (s *importScheduler) isSaturated() bool {
 	contentionTime := s.contentionTime.Load()
 	return contentionTime != nil && time.Since(*contentionTime) < saturationTimeout

@@ -12,7 +12,7 @@ import (
 // then selected once, after the transfers (journal/cold-start.md). Any other change of such a prefix selects all of its paths.
 const (
 	// saturationTimeout is how long import counts as saturated after a table transfer has waited for a core.
-	saturationTimeout = 300 * time.Millisecond
+	saturationTimeout = 150 * time.Millisecond
 	// maxTransferDelay bounds the time for which a prefix is in a transferSet.
 	maxTransferDelay = 5 * time.Second
 )
@@ -60,4 +60,6 @@ func (t *table) markTransferredDirty() {
 	}
 }
 
-func (t *table) awaitsSelection() bool { return t.transferred.startTime.Load() != nil || t.hasDirty.Load() }
+func (t *table) awaitsSelection() bool {
+	return t.transferred.startTime.Load() != nil || t.hasDirty.Load()
+}
