@@ -80,15 +80,12 @@ func (p *processor) FindCommit(ctx context.Context, request api.PlannedCommit) (
 	return describeRevision(entry, p.node.GetStatus()), found, convertError(err)
 }
 
-// minPreparedTextSize is the size from which the active processor compiles a candidate while the standby does.
-const minPreparedTextSize = 1 << 20
-
 func (p *processor) Commit(ctx context.Context, request api.PlannedCommit) (api.Revision, error) {
 	converted := convertCommit(request)
 	if err := p.checkProtocolVersion(converted.Text); err != nil {
 		return api.Revision{}, err
 	}
-	if len(converted.Text) >= minPreparedTextSize {
+	if len(converted.Text) >= redundancy.LargeTextSize {
 		go p.prepareRevision(configstore.Config{Text: converted.Text})
 	}
 	return p.commit(ctx, converted)

@@ -162,6 +162,8 @@ func (n *Node) Commit(ctx context.Context, request configstore.Request) (configs
 			if next, result, err = point.snapshot.Apply(request, time.Now()); err != nil {
 				return refuse(err)
 			}
+		case len(request.Text) >= LargeTextSize:
+			go n.prepareStandby(ctx, point.rollback, request)
 		}
 		return n.commitSnapshot(ctx, point, next, request.Text)
 	})

@@ -12,6 +12,9 @@ import (
 // framePreparation carries a config's text, and is empty as the reply.
 const framePreparation fabric.FrameType = 1
 
+// LargeTextSize is the size from which both processors compile a candidate while they store it.
+const LargeTextSize = 1 << 20
+
 // prepareStandby gives the standby the part of preparationTimeout that prepareConfig withholds from a
 // confirmed commit, before the time for the confirmation runs. A failure only delays the compilation.
 func (n *Node) prepareStandby(ctx context.Context, pending pendingRollback, request configstore.Request) {
