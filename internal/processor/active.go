@@ -57,6 +57,8 @@ type active struct {
 	// igpInputChanged wakes igp.run.
 	igpInputChanged wait.Signal
 	expirySwept     wait.Signal
+	// settled is closed by watchSettling.
+	settled chan struct{}
 }
 
 // runActive is the life of one epoch.
@@ -70,7 +72,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 	a := &active{
 		ctx: epochContext, epoch: term.Epoch, logger: logger, endpoint: p.endpoint, node: p.node, guard: p.guard, bandwidth: bandwidth.NewLimiter(),
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wait.NewSignal(),
-		configApplied: wait.NewSignal(), igpInputChanged: wait.NewSignal(), expirySwept: wait.NewSignal(),
+		configApplied: wait.NewSignal(), igpInputChanged: wait.NewSignal(), expirySwept: wait.NewSignal(), settled: make(chan struct{}),
 	}
 	a.takeover = newTakeover(a)
 	a.reporter = monitoring.NewReporter(epochContext, monitoredRouter{a}, logger)
@@ -94,7 +96,8 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		tasks.Go(a.replication.RunRetention)
 		tasks.Go(func() { p.priority.followEpoch(a) })
 		tasks.Go(a.publishCheckpoints)
-		tasks.Go(func() { p.rpki.RunActive(a.ctx, a.takeover.converged) })
+		tasks.Go(a.watchSettling)
+		tasks.Go(func() { p.rpki.RunActive(a.ctx, a.settled) })
 		tasks.Go(func() { a.rib.EnforceLimits(a.ctx) })
 	}
 	<-epochContext.Done()

@@ -26,7 +26,7 @@ func (r monitoredRouter) GetName() string {
 	return cmp.Or(current.Name, current.RouterID.String())
 }
 
-func (r monitoredRouter) IsRecovering() bool { return r.active.takeover.isInProgress() }
+func (r monitoredRouter) Settled() <-chan struct{} { return r.active.settled }
 
 func (r monitoredRouter) ListSessions(sessions []monitoring.Session) []monitoring.Session {
 	current := r.active.topology.Load()

@@ -34,8 +34,8 @@ type Router interface {
 	ListSessions(sessions []Session) []Session
 	// DescribeConnection returns the content of the Peer Up of session. It reports false if that connection has ended.
 	DescribeConnection(session *Session) (bmp.Connection, bool)
-	// IsRecovering reports whether a takeover still needs the CPUs.
-	IsRecovering() bool
+	// Settled returns a channel that is closed once the takeover and the new standby no longer need the CPUs.
+	Settled() <-chan struct{}
 }
 
 // Session is the state of one neighbor.

@@ -41,8 +41,12 @@ type testRouter struct {
 	listener     *net.TCPListener
 }
 
-func (*testRouter) GetName() string    { return "edge" }
-func (*testRouter) IsRecovering() bool { return false }
+func (*testRouter) GetName() string { return "edge" }
+func (*testRouter) Settled() <-chan struct{} {
+	settled := make(chan struct{})
+	close(settled)
+	return settled
+}
 
 func (r *testRouter) ListSessions(sessions []Session) []Session {
 	ipv4 := route.NewFamilySet(route.IPv4)

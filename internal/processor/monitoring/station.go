@@ -24,8 +24,6 @@ import (
 const (
 	// pollInterval is the longest delay of a change for a station that keeps up.
 	pollInterval = 100 * time.Millisecond
-	// startDelay keeps the tables out of the takeover that has started the epoch.
-	startDelay = time.Second
 	// A connection that fails within maxRetryDelay doubles the delay before the next one.
 	minRetryDelay = time.Second
 	maxRetryDelay = 30 * time.Second
@@ -66,9 +64,9 @@ func (s *station) updateStatus(update func(*api.BMPStation)) {
 }
 
 func (s *station) run(ctx context.Context) {
-	_ = wait.Sleep(ctx, startDelay) // The loops end with ctx.
-	for ctx.Err() == nil && s.router.IsRecovering() {
-		_ = wait.Sleep(ctx, startDelay)
+	select {
+	case <-s.router.Settled():
+	case <-ctx.Done():
 	}
 	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 		startTime := time.Now()
@@ -86,7 +84,7 @@ func (s *station) run(ctx context.Context) {
 		if time.Since(startTime) > maxRetryDelay {
 			delay = minRetryDelay
 		}
-		_ = wait.Sleep(ctx, delay)
+		_ = wait.Sleep(ctx, delay) // The loop ends with ctx.
 	}
 }
 

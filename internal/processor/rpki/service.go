@@ -162,13 +162,13 @@ func (s *Service) prune(ctx context.Context) (expiryTime time.Time) {
 // maxConnectionDelay bounds the time for which a successor that has records leaves the CPUs to its recovery.
 const maxConnectionDelay = 10 * time.Second
 
-// RunActive follows the caches and serves the standby until ctx ends. recovered is closed when the epoch's recovery has ended.
-func (s *Service) RunActive(ctx context.Context, recovered <-chan struct{}) {
+// RunActive follows the caches and serves the standby until ctx ends. settled is closed when the takeover no longer needs the CPUs.
+func (s *Service) RunActive(ctx context.Context, settled <-chan struct{}) {
 	s.edit(func() { s.epochContext, s.clients = ctx, map[netip.AddrPort]*client{} })
 	defer s.edit(func() { s.epochContext, s.clients = nil, nil })
 	if !s.prune(ctx).IsZero() {
 		select {
-		case <-recovered:
+		case <-settled:
 		case <-time.After(maxConnectionDelay):
 		case <-ctx.Done():
 		}
