@@ -41,8 +41,10 @@ func (n *neighbor) inspectConnection(ctx context.Context, socket net.Conn) sessi
 			n.waitForBFDFailures(ctx, status.BFDFailureCount)
 			// Input that waits behind a stalled relay must not suspend the hold timer.
 			isRelayDrained := isRelay && status.InputEnd <= relay.GetInputOffset()
+			// An anchor that has restarted in place has ended the connection, like one that is still lost.
+			hasLostAnchor := untilMove.Done() != nil && result.State == cardlink.ConnectionUnknown && !result.HasNeighborEndedSession
 			return session.Inspection{
-				IsOpen: result.State == cardlink.ConnectionOpen, IsResetLocally: result.State == cardlink.ConnectionReset,
+				IsOpen: result.State == cardlink.ConnectionOpen, IsResetLocally: result.State == cardlink.ConnectionReset || hasLostAnchor,
 				HasUnreadInput:        status.HasUnreadInput && isRelayDrained,
 				HasTimedOut:           result.State == cardlink.ConnectionTimedOut,
 				WasClosedAtBFDFailure: !result.WasOpenAtBFDFailure, MayRestart: result.MayRestart,

@@ -35,7 +35,7 @@ type neighbor struct {
 	continued *replication.Continued
 	// isColdStart is set if the epoch has begun with this neighbor and without a FIB.
 	isColdStart bool
-	// inheritedLimit is the previous processor's fib.Neighbor.MaximumPrefixes.
+	// inheritedLimit is the previous processor's fib.Neighbor.MaximumPrefixes. The directory keeps it until enforceUnresolvedLimits.
 	inheritedLimit config.PrefixLimits
 	// importTime is the inherited SuspectDeadline.
 	importTime time.Time
@@ -81,7 +81,11 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 		link: link.forNeighbor(configured.Address), continued: inherited.continued[configured.Address], replicated: inherited.getRestartingEntry(current, configured),
 	}
 	n.inheritSessionState(inherited.snapshot.Directory.Neighbors[n.source])
-	n.inheritedLimit, n.replicated.MaximumPrefixes = inherited.snapshot.Directory.Neighbors[n.source].MaximumPrefixes, configured.MaximumPrefixes
+	n.inheritedLimit = configured.MaximumPrefixes
+	if previous := inherited.snapshot.Directory.Neighbors[n.source]; previous.Address == n.address {
+		n.inheritedLimit = previous.MaximumPrefixes
+	}
+	n.replicated.MaximumPrefixes = n.inheritedLimit
 	n.importTime = n.replicated.SuspectDeadline.Time
 	n.adopted.Checkpoint, n.adopted.HoldDownDeadline = inherited.checkpoint[n.address].Checkpoint, n.replicated.HoldDownDeadline.Time
 	for _, family := range route.Families {

@@ -70,9 +70,17 @@ func (a *active) enforceUnresolvedLimits() {
 	current := a.topology.Load()
 	for _, configured := range current.config.Neighbors {
 		n := current.neighbors[configured.Address]
-		if err := n.routes.CheckUnresolvedPrefixes(n.inheritedLimit, configured.MaximumPrefixes); err != nil {
-			n.peer.Fail(err)
+		if n.inheritedLimit == configured.MaximumPrefixes {
+			continue
 		}
+		if err := n.routes.CheckUnresolvedPrefixes(n.inheritedLimit, configured.MaximumPrefixes); err != nil {
+			n.peer.FailAndWait(err)
+		}
+		n.publishEntry(func(entry *fib.Neighbor) {
+			if entry.MaximumPrefixes == n.inheritedLimit { // Otherwise a commit has replaced both.
+				entry.MaximumPrefixes = configured.MaximumPrefixes
+			}
+		})
 	}
 }
 

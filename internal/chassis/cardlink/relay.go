@@ -51,7 +51,7 @@ const (
 type ConnectionState uint8
 
 const (
-	// ConnectionClosed means that the neighbor or a processor has ended it, or that the card does not know it.
+	// ConnectionClosed means that the neighbor or a processor has ended it.
 	ConnectionClosed ConnectionState = iota
 	// ConnectionOpen means that neither side has closed it.
 	ConnectionOpen
@@ -59,6 +59,8 @@ const (
 	ConnectionReset
 	// ConnectionTimedOut means that the neighbor has accepted no output for the send hold time.
 	ConnectionTimedOut
+	// ConnectionUnknown means that the card has no record of it or of its end, as after a restart of the card.
+	ConnectionUnknown
 )
 
 // Inspection holds what a processor cannot tell from a relay and the port reports: who

@@ -121,6 +121,12 @@ func (h *neighborHistory) recordClose(id cardlink.ConnectionID) {
 	h.closes = append(h.closes[max(len(h.closes)+1-maxResetCount, 0):], connectionClose{id, time.Now()})
 }
 
+func (h *neighborHistory) hasClose(id cardlink.ConnectionID) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.ContainsFunc(h.closes, func(c connectionClose) bool { return c.id == id })
+}
+
 // recordSocketError takes the result of a read or write, since the kernel reports a timeout to only one.
 func (h *neighborHistory) recordSocketError(id cardlink.ConnectionID, err error) {
 	if errors.Is(err, syscall.ETIMEDOUT) {
@@ -223,6 +229,8 @@ func (r *Relay) serveInspect(processorSide net.Conn, request cardlink.RelayReque
 		c.mutex.Lock()
 		status.InputEnd = c.input.end
 		c.mutex.Unlock()
+	} else if request.ID != 0 && status.Inspection.State == cardlink.ConnectionClosed && !history.hasClose(request.ID) {
+		status.Inspection.State = cardlink.ConnectionUnknown
 	}
 	_ = cardlink.AnswerRelayRequest(processorSide, status, nil) // The processor asks again.
 	return processorSide.Close()
