@@ -99,7 +99,7 @@ const MultipathPrefix = "multipath:"
 // FIBEntry is the forwarding state of one prefix.
 type FIBEntry struct {
 	Prefix netip.Prefix `json:"prefix"`
-	// Port is a port name, PortDiscard or RecursivePortPrefix and a prefix.
+	// Port is a port name, PortDiscard or RecursivePortPrefix and a prefix. It is empty for a default route that is only advertised.
 	Port string `json:"port"`
 	// Backup may also be MultipathPrefix and the comma-separated ports that share the traffic, which include Port.
 	Backup string `json:"backup"`

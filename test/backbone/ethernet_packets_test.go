@@ -33,6 +33,19 @@ func TestHostsAreResolvedOnDemand(t *testing.T) {
 	requirePing(e.client, "From 2001:db8:1::1 icmp_seq=1 Destination unreachable: No route", "2001:db8:9::1")
 }
 
+func TestOriginatedDefaultRouteMatchesNoPacket(t *testing.T) {
+	e := startEdgeNetwork(t, startBIRD, strings.ReplaceAll(edgeConfig, "export: accept", "export: accept, default_originate: true"))
+	requireErrors := func() {
+		waitForOutput(t, func() (string, error) { return e.neighbor.RunBIRDCommand("show route") }, "0.0.0.0/0", "::/0")
+		requirePing(e.client, "From 10.1.0.1 icmp_seq=1 Destination Net Unreachable", "203.0.113.1")
+		requirePing(e.client, "From 2001:db8:1::1 icmp_seq=1 Destination unreachable: No route", "2001:db8:9::1")
+	}
+	requireErrors()
+	e.router.WaitForTakeover(e.router.SignalActive(syscall.SIGKILL))
+	e.router.WaitUntilReady()
+	requireErrors()
+}
+
 func TestLocalAddressesAreNotForwarded(t *testing.T) {
 	defaultRoutes := "  - {prefix: 0.0.0.0/0, next_hop: 192.0.2.2}\n  - {prefix: \"::/0\", next_hop: \"2001:db8:f::2\"}\n"
 	e := startEdgeNetwork(t, startBIRD, edgeConfig+defaultRoutes)

@@ -8,7 +8,8 @@ import (
 
 // A neighbor with default_originate is sent a default route for whatever record the default prefix has. While any
 // neighbor has that setting, the prefix always has a record. If no route provides one, it is of kindPlaceholder, which
-// no other neighbor is sent, and its FIB entry discards. Takeovers and commits thus treat it like any other route.
+// no other neighbor is sent, and its FIB entry has no port, so that packets find no route.
+// Takeovers and commits thus treat it like any other route.
 
 // originateDefaultRoute applies the settings of all neighbors. The caller holds the selection lock.
 func (t *table) originateDefaultRoute(configs []NeighborConfig) {

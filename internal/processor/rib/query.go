@@ -217,8 +217,8 @@ func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
 	if state.localPort != route.NoPort {
 		d.addLocalPath(state.localPort)
 	}
-	if state.flags.has(flagNeedsRecord) && state.entry.Source == route.LocalSource && state.entry.Port != state.localPort {
-		d.addLocalPath(state.entry.Port)
+	if state.flags.has(flagNeedsRecord) && state.entry.Source == route.LocalSource && state.entry.Port == route.NoPort {
+		d.addLocalPath(route.NoPort)
 	}
 	d.prefetchPaths(id)
 	for neighbor := range d.topology.iterateNeighbors {

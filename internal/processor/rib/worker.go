@@ -329,7 +329,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		item.isDisplaced = true
 		return
 	case state.flags.has(flagNeedsRecord):
-		w.installLocalRoute(item, route.DiscardPort, false)
+		w.installLocalRoute(item, route.NoPort, false)
 	default:
 		state.entry, state.attributeID = route.Entry{}, 0
 		item.isUnused = !hasPath && state.localPort == route.NoPort
