@@ -155,6 +155,15 @@ func (n *neighbor) closeAfterMove(relay *cardlink.RelayConn) {
 	}
 }
 
+// waitForAnchor precedes the handshake of a new connection. An earlier assignment that the anchor has yet to apply would reset it.
+func (n *neighbor) waitForAnchor(ctx context.Context) {
+	if card, untilMove := n.getCard(); untilMove.Done() != nil {
+		ctx, cancel := joinContexts(ctx, untilMove)
+		defer cancel()
+		n.active.programmer.WaitForAnchors(ctx, card)
+	}
+}
+
 // joinContexts returns a context that ends with either argument.
 func joinContexts(first, second context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(first)

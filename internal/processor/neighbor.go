@@ -162,6 +162,7 @@ func (n *neighbor) dial(ctx context.Context) (net.Conn, error) {
 		return nil, err
 	}
 	n.closeAfterMove(relay)
+	n.waitForAnchor(ctx)
 	n.waitForBFDFailures(ctx, relay.Status.BFDFailureCount)
 	return relay, nil
 }

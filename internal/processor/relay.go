@@ -34,6 +34,7 @@ func (p *processor) acceptRelay(connection net.Conn, from fabric.Member) {
 	status := cardlink.RelayStatus{ID: request.ID, LacksRestartBit: request.LacksRestartBit}
 	relay := cardlink.NewRelayConn(connection, p.endpoint, from, request, status)
 	neighbor.closeAfterMove(relay)
+	neighbor.waitForAnchor(neighbor.active.ctx)
 	neighbor.peer.Accept(relay)
 }
 

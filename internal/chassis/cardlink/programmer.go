@@ -74,6 +74,8 @@ type Programmer struct {
 	installedSequence uint64
 	// awaitedSequence is the last batch for which WaitInstalled has returned.
 	awaitedSequence atomic.Uint64
+	// anchorsSequence is the batch of the last SetAnchors. mutex guards it.
+	anchorsSequence uint64
 	settings        EncodedSettings
 }
 
