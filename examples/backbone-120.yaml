@@ -8,7 +8,7 @@ backbone:
   full_edge_count: 6
   policy: carrier
   metric_seed: 120
-  workload: {seed: 120, ipv4_prefixes: 1000000}
+  workload: {seed: 120, ipv4_prefixes: 1000000, markers: true}
 probes: {flows: 96, singles_per_second: 200, through: "role=core,role=full-edge"}
 config_writers: {count: 1, target: role=full-edge, interval: 1s}
 steps:
@@ -66,3 +66,6 @@ steps:
       - {wait: recovered}
 expect:
   held: [P1, P2, P3, P4, P5, BFD, IGP]
+  measurements:
+    recovery_seconds: {max: 0.25, mode: nonstop-routing}
+    unobserved_takeover_count: {max: 0}

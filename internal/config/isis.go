@@ -86,6 +86,8 @@ const LoopbackName = "loopback"
 // Loopback holds the router's own addresses, which depend on no link. IS-IS advertises them.
 type Loopback struct {
 	Addresses `yaml:",inline"`
+	// BGPBandwidthMbps paces the sessions between loopbacks, each of which gets an equal share. 0 is unlimited.
+	BGPBandwidthMbps float64 `yaml:"bgp_bandwidth_mbps,omitempty"`
 }
 
 // ListPrefixes returns the host prefix of each address.
@@ -108,7 +110,7 @@ func (p *Port) isDerived() bool { return p.IsEthernet() || p.IsLoopback }
 func (r *Router) expandLoopback() {
 	if r.Loopback.Addresses != (Addresses{}) {
 		r.Ports = append(slices.Clip(r.Ports), Port{
-			Name: LoopbackName, IsLoopback: true, BFD: BFD{Disabled: true},
+			Name: LoopbackName, IsLoopback: true, BFD: BFD{Disabled: true}, BGPBandwidthMbps: r.Loopback.BGPBandwidthMbps,
 			IPv4: LinkAddress{Address: r.Loopback.IPv4}, IPv6: LinkAddress{Address: r.Loopback.IPv6},
 		})
 	}
@@ -167,6 +169,11 @@ func (v *validator) checkLoopback() {
 		return
 	}
 	v.require(v.router.ISIS.IsEnabled(), field, "needs isis.net, because IS-IS advertises it")
+	v.require(loopback.BGPBandwidthMbps >= 0, field.With("bgp_bandwidth_mbps"), "%g is negative", loopback.BGPBandwidthMbps)
+	if loopback.Addresses == (Addresses{}) {
+		v.require(false, field, "has bgp_bandwidth_mbps %g and no address", loopback.BGPBandwidthMbps)
+		return
+	}
 	v.require(v.router.FindPort(LoopbackName).IsLoopback, field, "cannot be combined with a port or interface named %q", LoopbackName)
 	for _, family := range route.Families {
 		if address := loopback.Get(family); address.IsValid() {

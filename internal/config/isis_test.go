@@ -70,6 +70,7 @@ func TestISISErrorsNameTheirField(t *testing.T) {
 		{"ipv4: 10.255.0.1", "ipv4: 127.0.0.1", "not a routable address"},
 		{"ipv4: 10.255.0.1", `ipv6: "2001:db8::1"`, "neighbors[0].update_source: needs loopback.ipv4"},
 		{"loopback: {ipv4: 10.255.0.1}\n", "", "needs loopback.ipv4"},
+		{"loopback: {ipv4: 10.255.0.1}\n", "loopback: {ipv4: 10.255.0.1, bgp_bandwidth_mbps: -1}\n", "-1 is negative"},
 		{"name: tunnel", "name: loopback", "cannot be combined with a port or interface"},
 		{"as: 64501", "as: 64501, transport: {local: '10.255.0.1:179'}", "10.255.0.1:179 is already used for loopback neighbors"},
 		{"Loopback", "lo0", `"lo0" is not loopback`},

@@ -156,6 +156,51 @@ steps:
   - {wait: recovered}
 expect: {held: [P2, P3], measurements: {epoch_change_count: {min: 3, max: 3}}}
 `)
+	runOnTwoMachines(t, scenario)
+}
+
+// Each link is cut from another end, since only the machine of a fault's router applies it.
+func TestBackboneOnTwoMachinesIsTimedAndLosesALinkBetweenThem(t *testing.T) {
+	directory := runOnTwoMachines(t, writeFile(t, `
+backbone:
+  {router_count: 6, machine_count: 2, neighbor_count: 12, card_count: 2, machine_link_mbps: 60, policy: carrier,
+   workload: {ipv4_prefixes: 2000, markers: true}}
+probes: {flows: 2}
+steps:
+  - {churn: 200, target: site0-edge-0}
+  - {fault: kill, target: site0-core-0/active}
+  - {wait: recovered}
+  - {churn: 0, target: site0-edge-0}
+  - {fault: switchover, target: site1-edge-0}
+  - {dump: converged}
+  - {fault: cut-link, target: site0-core-0/site1-core-0, for: 2s}
+  - {sleep: 2s}
+  - {wait: quiet}
+  - {fault: cut-link, target: site1-core-0/site0-core-0, for: 2s}
+  - {sleep: 2s}
+  - {wait: quiet}
+expect:
+  held: [P2, P3, IGP]
+  measurements:
+    unobserved_takeover_count: {max: 0}
+    observed_recovery_seconds: {min: 0.001, max: 5}
+`))
+	logs, _ := filepath.Glob(filepath.Join(directory, "1/routers/site1-core-0/state/card-*/log")) // The pattern is valid.
+	failureCount := 0
+	for _, path := range logs {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		failureCount += len(regexp.MustCompile(`"port":"site0-core-0".*"state":"Down"`).FindAll(text, -1))
+	}
+	if failureCount < 2 {
+		t.Errorf("site1-core-0 logged %d BFD failures of its link to site0-core-0, expected 2", failureCount)
+	}
+}
+
+func runOnTwoMachines(t *testing.T, scenario string) (directory string) {
+	t.Helper()
 	directory, hosts := t.TempDir(), fmt.Sprintf("127.29.%d.1,127.29.%[1]d.2", rand.IntN(256))
 	var machines sync.WaitGroup
 	for machine := range 2 {
@@ -166,6 +211,7 @@ expect: {held: [P2, P3], measurements: {epoch_change_count: {min: 3, max: 3}}}
 	}
 	machines.Wait()
 	expectOutput(t, "2 of 2 machines", "lab", "check", directory, "--scenario", scenario)
+	return directory
 }
 
 // Processors of different builds copy their tables in another format than those of one build.

@@ -1,8 +1,6 @@
 package bench
 
 import (
-	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -14,7 +12,6 @@ import (
 const (
 	// clockTicksPerSecond is USER_HZ, the unit of times in /proc.
 	clockTicksPerSecond = 100
-	stopTimeout         = 10 * time.Second
 )
 
 // cpuSample is the CPU time that the router's processes have used. Taking it locks nothing in them.
@@ -76,16 +73,4 @@ func readProcessStat(pid int) (procfs.ProcStat, error) {
 		return procfs.ProcStat{}, err
 	}
 	return process.Stat()
-}
-
-func waitUntilStopped(pid int) error {
-	for start := time.Now(); ; runtime.Gosched() {
-		stat, err := readProcessStat(pid)
-		if err != nil || stat.State == "T" {
-			return err
-		}
-		if time.Since(start) > stopTimeout {
-			return fmt.Errorf("process %d is in state %s, %s after SIGSTOP", pid, stat.State, stopTimeout)
-		}
-	}
 }

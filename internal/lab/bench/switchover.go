@@ -217,7 +217,7 @@ func (s *switchover) sendSignal(pid int, signal syscall.Signal) error {
 	}
 	if signal == syscall.SIGSTOP {
 		// Until one of its threads has handled the signal, the process could still route the next markers.
-		if err := waitUntilStopped(pid); err != nil {
+		if err := runner.WaitUntilStopped(pid); err != nil {
 			return err
 		}
 	}

@@ -97,3 +97,21 @@ func TestHelperRevealsTheReconnectionOfALink(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkersReplaceTheRecoveryTimeOfTheirOwnTakeover(t *testing.T) {
+	for _, test := range []struct {
+		faultSecond, recoverySeconds, unobservedCount float64
+		reconnects                                    bool
+	}{{100, 0.4, 0, false}, {100, 3, 0, true}, {90, 0.01, 1, false}} {
+		f := newFixtureFromText(t, "{workload: {ipv4_prefixes: 500, markers: true}, routers: [{name: edge, neighbors: [{count: 3}]}]}")
+		f.addContinuation()
+		if test.reconnects {
+			f.addReconnection(1, 101)
+		}
+		f.Measurements = []record.Measurement{{Name: record.ObservedRecoveryTime, Router: "edge", Time: getTime(test.faultSecond), Value: 0.4}}
+		measured := f.getResult().Measurements
+		if measured[RecoveryTime] != test.recoverySeconds || measured[UnobservedTakeoverCount] != test.unobservedCount {
+			t.Errorf("measurements for %+v are %v", test, measured)
+		}
+	}
+}

@@ -22,8 +22,10 @@ type Takeover struct {
 	// Complete is set if every working session continued, or exchanged End-of-RIB within the grace period.
 	Complete        bool    `json:"complete"`
 	RecoverySeconds float64 `json:"recovery_seconds"`
-	MaxProbeGapMs   float64 `json:"max_probe_gap_ms"`
-	LostProbeCount  int     `json:"lost_probe_count"`
+	// IsObserved is set if markers gave RecoverySeconds. Otherwise the router's own report is part of it.
+	IsObserved     bool    `json:"observed,omitempty"`
+	MaxProbeGapMs  float64 `json:"max_probe_gap_ms"`
+	LostProbeCount int     `json:"lost_probe_count"`
 	// These count the sessions that kept and that lost their connection. A session
 	// that had none, or that another fault reset, is in neither.
 	ContinuedSessionCount   int `json:"continued_session_count"`
@@ -50,6 +52,9 @@ func (c *checker) describeTakeovers() {
 	for _, router := range c.routers {
 		for _, restart := range router.restarts {
 			takeover := c.describeTakeover(router, restart)
+			if c.record.Topology.Workload.Markers && restart.Kind == record.Takeover {
+				c.applyObservedRecovery(&takeover)
+			}
 			if takeover.Complete {
 				c.raiseMeasurement(RecoveryTime, takeover.RecoverySeconds)
 			}
@@ -59,6 +64,22 @@ func (c *checker) describeTakeovers() {
 		}
 	}
 	c.takeovers = sortByTime(c.takeovers, func(takeover Takeover) record.Time { return takeover.Start })
+}
+
+// applyObservedRecovery replaces the recovery time by the one that the lab measured with markers. That can
+// miss the end of another router's resend, so a takeover with a reconnected session keeps the longer time.
+func (c *checker) applyObservedRecovery(takeover *Takeover) {
+	index := slices.IndexFunc(c.record.Measurements, func(observed record.Measurement) bool {
+		return observed.Name == record.ObservedRecoveryTime && observed.Router == takeover.Router && observed.Time == takeover.Start
+	})
+	if takeover.IsObserved = index >= 0; !takeover.IsObserved {
+		c.addMeasurement(UnobservedTakeoverCount, 1)
+		return
+	}
+	c.addMeasurement(UnobservedTakeoverCount, 0)
+	if seconds := c.record.Measurements[index].Value; takeover.ReconnectedSessionCount == 0 || seconds > takeover.RecoverySeconds {
+		takeover.RecoverySeconds = seconds
+	}
 }
 
 func (c *checker) describeTakeover(router *routerHistory, restart restart) Takeover {

@@ -69,6 +69,8 @@ const (
 	MaxMachineStall      = "max_machine_stall_ms"
 	MaxLinkStall         = "max_link_stall_ms"
 	RejectedMessageCount = "rejected_message_count"
+	// UnobservedTakeoverCount counts, in a workload with markers, the takeovers that they did not time.
+	UnobservedTakeoverCount = "unobserved_takeover_count"
 )
 
 // The measurements that a Result has only for a network with IS-IS.
@@ -89,6 +91,7 @@ var MeasurementNames = []string{
 	StableProbeFailureCount, StableLostProbeCount, UnexplainedResetCount, UnattributedViolationCount, MaxLinkResetCount, QuietTime,
 	RecoveryTime, ConvergenceTime, ExpiryWithdrawalTime, LinkCutDetectionTime, RerouteTime, MaxProberStall, MaxMachineStall, MaxLinkStall,
 	RejectedMessageCount, GapAfterTakeoverCount, record.DroppedRouteEventCount,
+	record.ObservedRecoveryTime, record.LocalRecoveryTime, UnobservedTakeoverCount,
 	ComparedResolutionCount, WrongResolutionCount, IGPChangeCount, IGPTakeoverCount,
 }
 

@@ -15,6 +15,8 @@ const (
 	churnInterval = time.Millisecond
 	// maxChurnBatch bounds the changes drawn at once by a churner that has fallen behind.
 	maxChurnBatch = 16384
+	// maxDrawCount bounds the draws under one lock. Among partial feeds, a draw can take hundreds of attempts.
+	maxDrawCount = 64
 	// minParallelBatch is the number of changes for one speaker that is worth a goroutine.
 	minParallelBatch = 32
 )
@@ -90,6 +92,11 @@ func (c *Churner) draw(count int) {
 }
 
 func (c *Churner) applyNext(count int) {
+	for drawnCount := maxDrawCount; drawnCount < count; drawnCount += maxDrawCount {
+		c.mutex.Lock()
+		c.draw(drawnCount)
+		c.mutex.Unlock()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.draw(count)
@@ -141,6 +148,23 @@ func (c *Churner) ReserveMarker(position int, family route.Family) (index uint32
 	}
 	c.applyBatches()
 	return index, found
+}
+
+// MarkerChange holds the arguments of workload.Churn.SetMarker.
+type MarkerChange struct {
+	Position    int
+	Index       uint32
+	IsAnnounced bool
+}
+
+// SetMarkers applies changes at once. It waits for at most maxDrawCount draws of Run.
+func (c *Churner) SetMarkers(changes []MarkerChange) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, change := range changes {
+		c.addToBatch(c.churn.SetMarker(change.Position, change.Index, change.IsAnnounced))
+	}
+	c.applyBatches()
 }
 
 // GetAppliedCount returns the number of changes that any method has applied.

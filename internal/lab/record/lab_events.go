@@ -112,6 +112,13 @@ type Reconfiguration struct {
 	ConfigText string `json:"config_text"`
 }
 
+// The names of the Measurements of one takeover by markers, whose Time is the Start of the Fault.
+const (
+	ObservedRecoveryTime = "observed_recovery_seconds"
+	// LocalRecoveryTime leaves out the other routers, which may be short of CPU time themselves.
+	LocalRecoveryTime = "local_recovery_seconds"
+)
+
 // Measurement is a named value that the lab read, such as "checkpoint_lag" just
 // before a kill, or "pss_bytes". The checker reports the maximum of each name.
 type Measurement struct {

@@ -64,9 +64,13 @@ var partialFeedPass = startPass{
 	},
 }
 
-// isDeferred reports whether neighbor stays silent until the second pass.
+// isDeferred reports whether neighbor stays silent while its router is launched.
 func (l *Lab) isDeferred(neighbor *topology.Neighbor) bool {
-	return len(l.Topology.Routers) > 1 && neighbor.Feed.Fraction > 0 && neighbor.Feed.Fraction < 1
+	return l.startsEmpty || len(l.Topology.Routers) > 1 && isPartialFeed(neighbor)
+}
+
+func isPartialFeed(neighbor *topology.Neighbor) bool {
+	return neighbor.Feed.Fraction > 0 && neighbor.Feed.Fraction < 1
 }
 
 func (r *Router) listNeighbors(areDeferred bool) []*topology.Neighbor {
@@ -75,6 +79,9 @@ func (r *Router) listNeighbors(areDeferred bool) []*topology.Neighbor {
 
 // runColdStart is collective.
 func (l *Lab) runColdStart(ctx context.Context) error {
+	if l.startsEmpty {
+		return l.startEmpty(ctx)
+	}
 	firstRouters, otherRouters := l.splitAtFirstTable()
 	if err := l.runPass(ctx, firstRouters, launchPass); err != nil {
 		return err

@@ -25,6 +25,8 @@ const (
 	// confirmationCount is the number of successive good observations that end
 	// a wait. One could miss an UPDATE in transit or a fault not yet detected.
 	confirmationCount = 2
+	// maxConfirmationDelay exceeds the longest interval between two exports of a router.
+	maxConfirmationDelay = 600 * time.Millisecond
 	// igpQuietTime without an LSP outlasts the delays with which a router originates the next one and runs SPF.
 	igpQuietTime     = time.Second
 	progressInterval = 5 * time.Second
@@ -111,10 +113,24 @@ func (l *Lab) waitForRouters(ctx context.Context, routers []*Router, timeout tim
 			l.Logf("waiting for %s", state)
 			reportedAt = time.Now()
 		}
-		if err := wait.Sleep(ctx, getPollInterval(routers)); err != nil {
+		if err := wait.Sleep(ctx, getNextPollDelay(routers, observations, ready)); err != nil {
 			return err
 		}
 	}
+}
+
+// getNextPollDelay grows with the routers that the next poll observes. Confirmations are few, so their delay is bounded.
+func getNextPollDelay(routers []*Router, observations []observation, isConfirmation bool) time.Duration {
+	if isConfirmation {
+		return min(getPollInterval(routers), maxConfirmationDelay)
+	}
+	var pending []*Router
+	for index, observed := range observations {
+		if observed.err != nil {
+			pending = append(pending, routers[index])
+		}
+	}
+	return getPollInterval(pending)
 }
 
 func getPollInterval(routers []*Router) time.Duration {

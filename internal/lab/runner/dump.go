@@ -27,9 +27,12 @@ const (
 	healLookahead = quietSettleTime + 2*time.Second
 )
 
-// cardDumpSlots leaves most CPUs to forwarding, because a card encodes its dump
-// at normal priority.
-var cardDumpSlots = semaphore.NewWeighted(int64(max(1, runtime.NumCPU()/4)))
+// maxConcurrentDumpCount limits both the routers and the cards that dump at one time. It leaves
+// most CPUs to forwarding, because a card encodes its dump at normal priority.
+var (
+	maxConcurrentDumpCount = max(1, runtime.NumCPU()/4)
+	cardDumpSlots          = semaphore.NewWeighted(int64(maxConcurrentDumpCount))
+)
 
 // DumpTables is collective. It stops all churn, waits until the network is
 // quiet, and records every card's FIB and the neighbors' tables. It dumps them
@@ -44,10 +47,12 @@ func (l *Lab) DumpTables(ctx context.Context) error {
 	if err := wait.Sleep(ctx, quietSettleTime); err != nil {
 		return err
 	}
+	var dumps errgroup.Group
+	dumps.SetLimit(maxConcurrentDumpCount)
 	for _, router := range l.Routers {
-		err = errors.Join(err, router.DumpTables(ctx, quietSettleTime))
+		dumps.Go(func() error { return router.DumpTables(ctx, quietSettleTime) })
 	}
-	if err != nil {
+	if err = errors.Join(err, dumps.Wait()); err != nil {
 		return err
 	}
 	l.Logf("converged; tables dumped")

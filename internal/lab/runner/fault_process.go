@@ -94,10 +94,27 @@ func (i *injection) disableProcesses(ctx context.Context, signal syscall.Signal)
 	if len(processes) > fabric.ProcessorCount+router.Config.Chassis.CardCount {
 		i.recordLastingEffect(record.Fault{Kind: record.RouterOutage, Description: i.Kind + " all processes"})
 	}
-	for index, process := range processes {
-		if err := i.disableProcess(process, pids[index], signal); err != nil {
-			return nil, err
+	disable := func() error {
+		for index, process := range processes {
+			if err := i.disableProcess(process, pids[index], signal); err != nil {
+				return err
+			}
 		}
+		return nil
+	}
+	if len(processes) == 1 && processes[0] == router.getLastActive() && i.lab.Topology.Workload.Markers {
+		err = i.observeTakeover(func() error {
+			if err := disable(); err != nil || signal != syscall.SIGSTOP {
+				return err
+			}
+			// Until one of its threads has handled the signal, the process could still route the next markers.
+			return WaitUntilStopped(pids[0])
+		})
+	} else {
+		err = disable()
+	}
+	if err != nil {
+		return nil, err
 	}
 	if signal != syscall.SIGSTOP {
 		for index, process := range processes {
@@ -186,12 +203,14 @@ func switchOver(ctx context.Context, i *injection) error {
 	}
 	// If no processor is active, the request reports that.
 	wasReady := i.router.findActive(ctx) == nil && i.router.wasNonstopRoutingReady()
-	start := record.Now()
-	err := request(ctx)
-	if err == nil || errors.Is(err, api.ErrOutcomeUnknown) {
-		i.recordInstantEffect(record.Fault{Kind: record.Takeover, Description: "planned switchover", Start: start, NonstopRoutingReady: wasReady})
-	}
-	return err
+	return i.observeTakeover(func() error {
+		effect := record.Fault{Kind: record.Takeover, Description: "planned switchover", Start: record.Now(), NonstopRoutingReady: wasReady}
+		err := request(ctx)
+		if err == nil || errors.Is(err, api.ErrOutcomeUnknown) {
+			i.recordInstantEffect(effect)
+		}
+		return err
+	})
 }
 
 func validateCount(fault Fault, _ *topology.Router) error {

@@ -7,8 +7,8 @@
 //	 └─ launcher                proxies; kills everything below it when the lab is gone
 //	     └─ supervisor          one for each router, with 2 processors and 8 cards
 //
-// Start lowers the priority of the calling process for good. Its children keep
-// the normal priority, in later labs of the same process too.
+// Unless the machine has more than 16 routers, Start lowers the priority of the calling process
+// for good. Its children keep the normal priority, in later labs of the same process too.
 //
 // In a lab of several machines, every machine makes the same calls. Those
 // documented as collective wait for the other machines, and only one goroutine
@@ -95,6 +95,8 @@ type Lab struct {
 	routers  []*Router
 	speakers []*emulator.Speaker
 	probes   *probe.Process
+	// startsEmpty selects startEmpty for the cold start.
+	startsEmpty bool
 	// stagedBinaries maps the Value of an upgrade to the path of its staged copy.
 	stagedBinaries sync.Map
 

@@ -8,12 +8,18 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/supervisor"
 )
+
+const stopTimeout = 10 * time.Second
 
 var (
 	panicPattern       = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
@@ -62,6 +68,23 @@ func (r *Router) waitForExit(ctx context.Context, process Process, pid int) erro
 		}
 		return nil
 	})
+}
+
+// WaitUntilStopped spins until a process has handled SIGSTOP.
+func WaitUntilStopped(pid int) error {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return err
+	}
+	for start := time.Now(); ; runtime.Gosched() {
+		stat, err := process.Stat()
+		if err != nil || stat.State == "T" {
+			return err
+		}
+		if time.Since(start) > stopTimeout {
+			return fmt.Errorf("process %d is in state %s, %s after SIGSTOP", pid, stat.State, stopTimeout)
+		}
+	}
 }
 
 func (r *Router) signalIfRunning(process Process, signal syscall.Signal) error {

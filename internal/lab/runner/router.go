@@ -50,6 +50,7 @@ type Router struct {
 	logMutex       sync.Mutex
 	configs        configState
 	usage          usageState
+	markers        routerMarkers
 	// installedBinaries has the Value of each past upgrade as a key.
 	installedBinaries sync.Map
 	// logPipe is nil unless the topology sets PipedLog.

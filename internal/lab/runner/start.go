@@ -66,6 +66,7 @@ func (l *Lab) prepare(file *topology.File) error {
 	if l.Topology, err = topology.Expand(file, placement); err != nil {
 		return err
 	}
+	l.startsEmpty = l.Topology.HasISIS() && arePartialFeedsDecisive(l.Topology)
 	l.options.Name = cmp.Or(l.options.Name, l.Topology.Name)
 	if l.Universe, err = workload.NewUniverse(l.Topology.Workload); err != nil {
 		return err
@@ -82,6 +83,11 @@ func (l *Lab) prepare(file *topology.File) error {
 		return err
 	}
 	l.Logf("logs and record in %s", l.Directory)
+	if estimate.RouterCount > cpuOversubscription && len(l.options.EmulatorCPUs) == 0 {
+		// In bulk mode, the hundreds of busy threads of a fleet would leave the lab under 2% of a saturated
+		// machine, and it would record events seconds late (journal/backbone-of-120.md).
+		return nil
+	}
 	return scheduling.EnterBulkMode(l.options.EmulatorCPUs)
 }
 
@@ -161,6 +167,7 @@ func (l *Lab) startRouters(ctx context.Context) (err error) {
 		l.routers[spec.Index] = newRouter(l, spec)
 		l.Routers = append(l.Routers, l.routers[spec.Index])
 	}
+	l.announceMarkers()
 	l.LaunchedAt = time.Now()
 	if err := l.runColdStart(ctx); err != nil {
 		return err
@@ -172,6 +179,9 @@ func (l *Lab) startRouters(ctx context.Context) (err error) {
 	l.ColdStart = time.Since(l.LaunchedAt)
 	l.Logf("converged %.1f s after launch", l.ColdStart.Seconds())
 	l.Recorder.AddMeasurement("cold_start_seconds", "", l.ColdStart.Seconds())
+	if err := l.calibrateMarkers(ctx); err != nil {
+		return fmt.Errorf("calibrate the markers: %w", err)
+	}
 	if err := l.forEachRouter(func(router *Router) error { return router.saveDisks(ctx) }); err != nil {
 		return err
 	}

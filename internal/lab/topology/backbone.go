@@ -2,7 +2,6 @@ package topology
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 )
@@ -37,11 +36,8 @@ type Backbone struct {
 func (b Backbone) Generate() (*File, error) {
 	b.setDefaults()
 	b.SiteCount = cmp.Or(b.SiteCount, max(b.countCorePairs(), b.MachineCount))
-	switch {
-	case b.SiteCount < max(b.MachineCount, 1) || b.SiteCount > MaxRouterCount:
+	if b.SiteCount < max(b.MachineCount, 1) || b.SiteCount > MaxRouterCount {
 		return nil, fmt.Errorf("site count %d is outside the machine count %d to %d", b.SiteCount, b.MachineCount, MaxRouterCount)
-	case b.MachineLinkMbps != 0 || b.RouterTotalMbps != 0 || b.CardInputMbps != 0:
-		return nil, errors.New("machine_link_mbps, router_total_mbps and card_input_mbps pace links, and a backbone's sessions use none")
 	}
 	coreCount := uplinkCount * b.SiteCount
 	file, err := b.newFile("backbone", coreCount)
@@ -90,10 +86,15 @@ func (g *backboneGenerator) addSite(site int) {
 			g.file.Sessions = append(g.file.Sessions, newClientSession(g.getCoreName(site, plane), edge.Name))
 		}
 	}
+	// In a large mesh, a core router keeps coreSessionShortfall emulated neighbors, at which its bursts and markers enter.
+	maxCountedSessions := coreCount - 1 + clientCount
+	if g.NeighborCount >= DefaultNeighborCount {
+		maxCountedSessions = g.NeighborCount - 2*coreSessionShortfall
+	}
 	for plane := range uplinkCount {
 		g.file.Routers[uplinkCount*site+plane] = RouterSpec{
 			Name: g.getCoreName(site, plane), Role: RoleCore, Machine: machine,
-			Neighbors: g.generateCoreNeighbors(coreCount - 1 + clientCount),
+			Neighbors: g.generateCoreNeighbors(min(coreCount-1+clientCount, maxCountedSessions)),
 		}
 	}
 }

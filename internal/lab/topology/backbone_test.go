@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"nsfr/internal/config"
 )
 
 func expandBackbone(t *testing.T, backbone Backbone) *Topology {
@@ -22,8 +24,8 @@ func expandBackbone(t *testing.T, backbone Backbone) *Topology {
 func TestBackboneOf400HasOneSiteOnEachMachine(t *testing.T) {
 	network := expandBackbone(t, Backbone{Carrier: Carrier{RouterCount: 400, MachineCount: 20}})
 	for _, router := range network.Routers {
-		if count, expected := len(router.Config.Neighbors), map[string]int{RoleCore: 57, RoleEdge: 60}[router.Role]; count != expected {
-			t.Errorf("%s has %d sessions, expected %d", router.Name, count, expected)
+		if count := len(router.Config.Neighbors); count != DefaultNeighborCount {
+			t.Errorf("%s has %d sessions, expected %d", router.Name, count, DefaultNeighborCount)
 		}
 		site, _, _ := strings.Cut(router.Name, "-")
 		first := network.GetRouter(site + "-core-0")
@@ -81,10 +83,26 @@ func TestInvalidBackbonesAreRefused(t *testing.T) {
 	for expected, backbone := range map[string]Backbone{
 		"router count 8 is outside 9": {Carrier: Carrier{RouterCount: 8}, SiteCount: 4},
 		"site count 2":                {Carrier: Carrier{RouterCount: 20, MachineCount: 3}, SiteCount: 2},
-		"pace links":                  {Carrier: Carrier{RouterCount: 20, MachineLinkMbps: 10}},
 	} {
 		if _, err := backbone.Generate(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Generate of %+v returned %v, expected %q", backbone, err, expected)
+		}
+	}
+}
+
+func TestSessionsOfARouterWithAPeerOnAnotherMachineArePaced(t *testing.T) {
+	file, err := Backbone{Carrier: Carrier{RouterCount: 8, MachineCount: 2, MachineLinkMbps: 60}}.Generate()
+	if err != nil {
+		t.Fatal(err)
+	}
+	network, err := Expand(file, GetExamplePlacement(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A core router has three sessions in the mesh and two clients.
+	for name, expected := range map[string]float64{"site1-core-0": 5 * 60, "site1-edge-0": 0} {
+		if bandwidth := network.GetRouter(name).Config.FindPort(config.LoopbackName).BGPBandwidthMbps; bandwidth != expected {
+			t.Errorf("the loopback of %s has bgp_bandwidth_mbps %g, expected %g", name, bandwidth, expected)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,7 +62,13 @@ func Expand(file *File, placement Placement) (*Topology, error) {
 	for _, session := range file.Sessions {
 		e.addLoopbackSession(session)
 	}
+	for _, builder := range e.builders {
+		builder.config.Loopback.BGPBandwidthMbps = e.getLoopbackBandwidth(builder.router)
+	}
 	e.Workload.FeedCount = len(e.Neighbors)
+	if e.Workload.Markers {
+		e.Workload.MarkerCount = MarkersPerNeighbor * len(e.Neighbors)
+	}
 	e.HostPortCounts = e.allocator.hostPortCounts
 	if err := e.allocator.checkLimits(); err != nil {
 		return nil, err
@@ -76,6 +83,9 @@ func Expand(file *File, placement Placement) (*Topology, error) {
 	}
 	return e.Topology, nil
 }
+
+// MarkersPerNeighbor is each emulated neighbor's share of workload.Spec.MarkerCount: one for each side of a fault.
+const MarkersPerNeighbor = 2
 
 // GetMachineCount returns MachineCount or its default of 1.
 func (f *File) GetMachineCount() int { return cmp.Or(f.MachineCount, 1) }
@@ -281,21 +291,51 @@ func (e *expander) addLoopbackSession(spec SessionSpec) {
 	}
 }
 
-// addLinkProxies returns the endpoints at which each end appears to the other.
+// getLoopbackBandwidth returns MachineLinkMbps for each of a router's sessions between loopbacks if one
+// of them leaves its machine, and otherwise 0. A router gives all those sessions the same rate.
+func (e *expander) getLoopbackBandwidth(router *Router) float64 {
+	leavesMachine := func(link *Link) bool {
+		return link.Kind == LoopbackSession && link.Ends[0].Router.Machine != link.Ends[1].Router.Machine
+	}
+	if !slices.ContainsFunc(router.Links, leavesMachine) {
+		return 0
+	}
+	return e.File.MachineLinkMbps * float64(router.CountLinks(func(kind LinkKind) bool { return !kind.HasPort() }))
+}
+
+// addLinkProxies returns the endpoints at which each end appears to the other. A link between
+// machines passes through a proxy on each of them, so that either one can cut it.
 func (e *expander) addLinkProxies(link *Link, locals [2]endpoints) (aliases [2]endpoints) {
-	machine := link.Ends[0].Router.Machine
+	machines := [2]int{link.Ends[0].Router.Machine, link.Ends[1].Router.Machine}
+	if machines[0] == machines[1] {
+		for side := range aliases {
+			aliases[side] = getLoopbackEndpoints(e.allocator.allocateLoopback(machines[0]))
+		}
+		e.addProxies(link, machines[0], locals, aliases)
+		return aliases
+	}
+	// outer[side] is where an end appears to the other machine's proxy.
+	var outer [2]endpoints
+	for side, machine := range machines {
+		outer[side], aliases[1-side] = e.allocator.allocateHostEndpoints(machine), e.allocator.allocateHostEndpoints(machine)
+	}
+	e.addProxies(link, machines[0], [2]endpoints{locals[0], outer[1]}, [2]endpoints{outer[0], aliases[1]})
+	e.addProxies(link, machines[1], [2]endpoints{outer[0], locals[1]}, [2]endpoints{aliases[0], outer[1]})
+	return aliases
+}
+
+// addProxies adds one proxy for each protocol of link.
+func (e *expander) addProxies(link *Link, machine int, parties, aliases [2]endpoints) {
 	bgp, bfd, packets := Proxy{Machine: machine, TCP: true}, Proxy{Machine: machine, UDP: true}, Proxy{Machine: machine, UDP: true}
 	for side, end := range link.Ends {
-		aliases[side] = getLoopbackEndpoints(e.allocator.allocateLoopback(machine))
-		bgp.Ends[side] = ProxyEnd{end.Router.Name, locals[side].bgp, aliases[side].bgp}
-		bfd.Ends[side] = ProxyEnd{end.Router.Name, locals[side].bfd, aliases[side].bfd}
-		packets.Ends[side] = ProxyEnd{end.Router.Name, locals[side].packets, aliases[side].packets}
+		bgp.Ends[side] = ProxyEnd{end.Router.Name, parties[side].bgp, aliases[side].bgp}
+		bfd.Ends[side] = ProxyEnd{end.Router.Name, parties[side].bfd, aliases[side].bfd}
+		packets.Ends[side] = ProxyEnd{end.Router.Name, parties[side].packets, aliases[side].packets}
 	}
 	if link.Kind.HasSession() {
 		e.Proxies = append(e.Proxies, bgp)
 	}
 	e.Proxies = append(e.Proxies, bfd, packets)
-	return aliases
 }
 
 // compactForm is the JSON form of a Topology.

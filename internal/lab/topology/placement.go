@@ -102,6 +102,10 @@ func (a *allocator) allocateHostPort(machine int) netip.AddrPort {
 	return netip.AddrPortFrom(a.placement.Hosts[machine], a.placement.Ports.First+uint16(a.hostPortCounts[machine]))
 }
 
+func (a *allocator) allocateHostEndpoints(machine int) endpoints {
+	return endpoints{bgp: a.allocateHostPort(machine), bfd: a.allocateHostPort(machine), packets: a.allocateHostPort(machine)}
+}
+
 // allocateLink returns the next hops of a new link, seen from its first end.
 func (a *allocator) allocateLink(hasIPv6 bool) (ipv4, ipv6 config.LinkAddress) {
 	first := addOffset([4]byte{100, 64}, 4*a.linkCount+1)

@@ -190,7 +190,6 @@ func (f *File) validateLink(path yamlfile.Path, link LinkSpec, indexes map[strin
 	if err := f.validateSession(path, link.SessionSpec, indexes); err != nil {
 		return err
 	}
-	first, second := &f.Routers[indexes[link.Between[0]]], &f.Routers[indexes[link.Between[1]]]
 	switch {
 	case link.Metric >= isis.MaxLinkMetric:
 		return yamlfile.Errorf(extendPath(path, "metric"), "%d is outside 1 to %d", link.Metric, isis.MaxLinkMetric-1)
@@ -198,8 +197,6 @@ func (f *File) validateLink(path yamlfile.Path, link LinkSpec, indexes map[strin
 		return yamlfile.Errorf(path, "a link with a metric has no BGP session, so it takes no reflector, peering or bandwidth_mbps")
 	case link.Proxied && slices.ContainsFunc(slices.Collect(maps.Values(link.Peering)), needsDirectConnection):
 		return yamlfile.Errorf(path, "the lab cannot cut a link with password or ttl_security, because its proxy ends the TCP connection")
-	case link.Proxied && first.Machine != second.Machine:
-		return yamlfile.Errorf(path, "the lab cannot cut a link between machines %d and %d", first.Machine, second.Machine)
 	}
 	return nil
 }

@@ -156,3 +156,35 @@ func BenchmarkChurnOfPartialFeeds(b *testing.B) {
 		churn.Next()
 	}
 }
+
+func TestMarkersAreInNoFeedAndOnlySetMarkerChangesThem(t *testing.T) {
+	universe, err := NewUniverse(Spec{Seed: 3, IPv4Prefixes: 2000, FeedCount: 2, Markers: true, MarkerCount: 200})
+	if err != nil {
+		t.Fatal(err)
+	}
+	feeds := []*Feed{universe.NewFeed(FeedSpec{ID: 0}), universe.NewFeed(FeedSpec{ID: 1})}
+	markers, churn := universe.ListMarkers(), NewChurn(feeds, 1)
+	if len(markers) != 200 {
+		t.Fatalf("the universe has %d markers, expected 200", len(markers))
+	}
+	var drawn []Change
+	for number, index := range markers {
+		if universe.IsStable(index) || feeds[0].Announces(index, Initial) || feeds[1].Announces(index, Initial) {
+			t.Fatalf("marker %d is stable or in a feed", index)
+		}
+		if number%2 == 0 {
+			drawn = append(drawn, churn.SetMarker(1, index, number%4 == 0))
+		}
+	}
+	for range 20_000 {
+		change, _ := churn.Next()
+		if drawn = append(drawn, change); slices.Contains(markers, change.Index) {
+			t.Fatalf("churn drew %+v, which changes a marker", change)
+		}
+	}
+	var replayed []Change
+	err = churn.GetHistory().Replay(feeds, func(change Change) { replayed = append(replayed, change) })
+	if err != nil || !slices.Equal(replayed, drawn) {
+		t.Errorf("the replay returned %v and %d changes, expected the %d drawn ones", err, len(replayed), len(drawn))
+	}
+}

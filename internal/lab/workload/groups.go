@@ -16,6 +16,8 @@ const (
 	sharedRole role = -1
 	// reserveRole groups are in no feed until churn announces them.
 	reserveRole role = -2
+	// markerRole groups have one prefix, which only Churn.SetMarker announces.
+	markerRole role = -3
 )
 
 // sizeClass gives the share of the groups that have between min and max prefixes.
@@ -44,7 +46,7 @@ type run struct {
 }
 
 // partitionFamily divides the prefixes of family into groups.
-func (u *Universe) partitionFamily(family route.Family, singleHomed, reserve int) {
+func (u *Universe) partitionFamily(family route.Family, singleHomed, reserve, markerCount int) {
 	first, end := u.GetRange(family)
 	random := stream(derive(u.Spec.Seed, partitionSeedKey+uint64(family)))
 	var runs []run
@@ -58,13 +60,14 @@ func (u *Universe) partitionFamily(family route.Family, singleHomed, reserve int
 	}
 	feedCount := max(u.Spec.FeedCount, 1)
 	owners := newPermutation(uint32(feedCount), random.next())
-	shared := int(end-first) - singleHomed - reserve
+	shared := int(end-first) - singleHomed - reserve - markerCount
 	addGroups(shared, shared/50, func(int) role { return sharedRole })
 	// An owner gets consecutive groups in pairs, of which one is stable.
 	addGroups(singleHomed, min(singleHomed/feedCount/4, 8), func(ordinal int) role {
 		return role(owners.apply(uint32(ordinal / 2 % feedCount)))
 	})
 	addGroups(reserve, 8, func(int) role { return reserveRole })
+	addGroups(markerCount, 1, func(int) role { return markerRole })
 	u.groupBounds[family+1] = uint32(len(u.roles))
 
 	u.groupOf = slices.Grow(u.groupOf, int(end-first))
@@ -158,7 +161,7 @@ func (u *Universe) GetMembers(group uint32) []uint32 {
 }
 
 // IsStable reports whether a prefix is in the half of the table that Churn
-// never changes. A stable prefix is never a reserve prefix.
+// never changes. A stable prefix is never a reserve prefix or a marker.
 func (u *Universe) IsStable(index uint32) bool {
 	return u.stable.Has(index)
 }
@@ -166,7 +169,7 @@ func (u *Universe) IsStable(index uint32) bool {
 func (u *Universe) findStablePrefixes() {
 	u.stable = NewBitset(u.Len())
 	for index, group := range u.groupOf {
-		if group%2 == 0 && u.roles[group] != reserveRole && !u.replayed.Has(uint32(index)) {
+		if group%2 == 0 && u.roles[group] != reserveRole && u.roles[group] != markerRole && !u.replayed.Has(uint32(index)) {
 			u.stable.Add(uint32(index))
 		}
 	}

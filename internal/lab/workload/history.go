@@ -10,6 +10,9 @@ const (
 	nextMethod              = "next"
 	withdrawBestPathsMethod = "vanish"
 	toggleMarkerMethod      = "toggle-marker"
+	// The argument of these two is the feed's position, shifted by indexBits, and the prefix index.
+	announceMarkerMethod = "announce-marker"
+	withdrawMarkerMethod = "withdraw-marker"
 )
 
 // History determines every change that a Churn has drawn.
@@ -59,6 +62,12 @@ func (h History) Replay(feeds []*Feed, visit func(Change)) error {
 				visitIfFound(churn.Next())
 			case toggleMarkerMethod:
 				visitIfFound(churn.ToggleMarker())
+			case announceMarkerMethod, withdrawMarkerMethod:
+				position, index := call.Argument>>indexBits, call.Argument%MaxPrefixCount
+				if call.Argument < 0 || position >= len(feeds) || index >= churn.universe.Len() {
+					return fmt.Errorf("churn history has a marker at feed position %d and prefix index %d, which do not exist", position, index)
+				}
+				visit(churn.SetMarker(position, uint32(index), call.Method == announceMarkerMethod))
 			case withdrawBestPathsMethod:
 				for _, change := range churn.WithdrawBestPaths(call.Argument) {
 					visit(change)

@@ -48,3 +48,24 @@ func (c *Churn) findMarkerPrefix(position int, family route.Family, isReplayed b
 	}
 	return 0, false
 }
+
+// ListMarkers returns the indexes of the Spec.MarkerCount marker prefixes.
+func (u *Universe) ListMarkers() (indexes []uint32) {
+	for group, owner := range u.roles {
+		if owner == markerRole {
+			indexes = append(indexes, u.GetMembers(uint32(group))...)
+		}
+	}
+	return indexes
+}
+
+// SetMarker makes the feed at position announce or withdraw a prefix of Universe.ListMarkers.
+func (c *Churn) SetMarker(position int, index uint32, isAnnounced bool) Change {
+	method, variant := withdrawMarkerMethod, Withdrawn
+	if isAnnounced {
+		method, variant = announceMarkerMethod, MarkerVariant
+	}
+	c.history.addCall(method, position<<indexBits|int(index))
+	c.isMarker.Add(index)
+	return c.apply(feedRoute{index, uint16(position), variant})
+}

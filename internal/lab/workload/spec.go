@@ -59,6 +59,10 @@ type Spec struct {
 	// since the targets are set for the harder churn. Turn it on to tell a leak from
 	// growth of the live data (journal/hour-of-churn.md).
 	StationaryChurn bool `yaml:"stationary_churn,omitempty" json:"stationary_churn,omitempty"`
+	// Markers adds MarkerCount IPv4 prefixes that are in no feed and that churn never draws.
+	// A lab announces and withdraws them to time each takeover from outside.
+	Markers     bool `yaml:"markers,omitempty" json:"markers,omitempty"`
+	MarkerCount int  `yaml:"-" json:"marker_count,omitempty"`
 	// FeedCount is the number of feeds in the whole run. The single-homed
 	// prefixes are divided among the feed IDs below it.
 	FeedCount int `yaml:"-" json:"feed_count"`
@@ -83,6 +87,8 @@ func (s Spec) Validate() error {
 			s.IPv4Prefixes, s.IPv6Prefixes, maxGeneratedPrefixCount)
 	case s.PrefixFile != "" && s.hasDump():
 		return errors.New("prefix_file and the MRT dumps (rib_file, update_file) exclude each other")
+	case s.Markers && (s.HasFile() || s.IPv4Prefixes == 0 && s.IPv6Prefixes > 0):
+		return errors.New("markers needs generated IPv4 prefixes, and excludes prefix_file, rib_file and update_file")
 	case !(s.SingleHomedFraction >= 0 && s.SingleHomedFraction <= maxSingleHomedFraction):
 		return fmt.Errorf("single_homed_fraction %g is outside 0 to %g", s.SingleHomedFraction, maxSingleHomedFraction)
 	case s.ExtraCommunities < 0 || s.ExtraCommunities > MaxExtraCommunities:

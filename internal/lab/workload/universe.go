@@ -95,8 +95,12 @@ func (u *Universe) generate() {
 		shared := u.Spec.getPrefixCount(family)
 		singleHomed, reserve := u.Spec.countRoles(shared)
 		seed := derive(u.Spec.Seed, prefixSeedKey+uint64(family))
-		u.appendFamily(family, generatePrefixes(family, shared+singleHomed+reserve, seed))
-		u.partitionFamily(family, singleHomed, reserve)
+		markerCount := 0
+		if family == route.IPv4 {
+			markerCount = u.Spec.MarkerCount
+		}
+		u.appendFamily(family, generatePrefixes(family, shared+singleHomed+reserve+markerCount, seed))
+		u.partitionFamily(family, singleHomed, reserve, markerCount)
 	}
 }
 
@@ -109,7 +113,7 @@ func (u *Universe) loadPrefixFile() error {
 		selected := u.selectPrefixes(family, prefixes)
 		u.appendFamily(family, selected)
 		singleHomed, reserve := u.Spec.countRoles(len(selected))
-		u.partitionFamily(family, singleHomed, reserve)
+		u.partitionFamily(family, singleHomed, reserve, 0)
 	}
 	return nil
 }
