@@ -104,7 +104,8 @@ func (out *adjRIBOut) joinGroup(nextHop []byte, rules *exportRules) {
 	switch {
 	case previous == nil:
 		out.beginConnection(rules)
-		out.progress.watermark.Revision = e.revision
+		// The transfer covers the earlier changes, for which the group's other members may wait through many commits.
+		out.progress.watermark.Sequence, out.progress.watermark.Revision = e.position.sequence, e.revision
 	case previous.rules.key == rules.key && hasSameNextHop:
 		return
 	default:

@@ -220,8 +220,12 @@ func (t *table) startBatch(ids []uint32) *exportBatch {
 func (g *updateGroup) distributeBatch(encoder *encoder, priority priority, dirty *dirtySet) {
 	batch, isForGroup, memberCount := encoder.batch, dirty == &g.pending[priority], 0
 	overlaps := map[*exportBatch]*batchOverlap{}
-	if !batch.outdated.IsEmpty() && (priority == priorityUrgent || dirty.Len() <= maxUrgentCount) {
-		g.members[0].table.expediteSelection(batch.outdated.All())
+	switch t := g.members[0].table; {
+	case batch.outdated.IsEmpty():
+	case priority == priorityUrgent:
+		t.expediteUrgentSelection(batch.outdated.All())
+	case dirty.Len() <= maxUrgentCount:
+		t.expediteSelection(batch.outdated.All())
 	}
 	for _, member := range g.members {
 		source, queued := dirty, queuedBatch{batch: batch, isFromBacklog: !isForGroup}

@@ -96,7 +96,9 @@ func (t *table) markAllOutdated() {
 func (t *table) markOutdated(id uint32) {
 	if !t.outdated.Has(id) {
 		t.outdated.Add(id)
-		t.filters.At(id).Store(0) // It is a preference under the previous rules.
+		if filter := t.filters.At(id); filter.Load() != 0 { // It is a preference under the previous rules.
+			filter.Store(outdatedFilter)
+		}
 	}
 }
 
@@ -120,6 +122,9 @@ func (t *table) startConfigVersion() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.configVersion++
+	if t.outdated.Len() > 0 {
+		t.expediteUnsentChanges()
+	}
 	e.outdated.AddSet(&t.outdated)
 	t.outdated.AddSet(&e.outdated) // A selection that is still unpublished has the previous version.
 	e.hasOutdated.Store(e.outdated.Len() > 0)

@@ -142,7 +142,7 @@ func (out *adjRIBOut) replaceMember(previous *adjRIBOut, rules *exportRules) {
 	for priority := range priorityCount {
 		previous.spillQueue(priority, 0)
 		due := &previous.backlogs[priority].Set
-		due.AddSet(&previous.postponed[priority].Set)
+		due.AddDifference(&previous.postponed[priority].Set, &out.table.export.unknown) // A batch would withdraw those.
 		due.RetainSet(&out.earlier)
 		if priority == priorityBulk {
 			due.RemoveSet(&out.table.export.present) // The next transfer has those.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/wire/route"
 )
 
 // The export of an outdated prefix stands still, except for its withdrawal: its published route is neither
@@ -222,6 +223,14 @@ func (t *table) expediteSelection(ids iter.Seq[uint32]) {
 		t.markDirty(id)
 	}
 	t.rib.selector.wake.Notify()
+}
+
+// expediteUrgentSelection also lets ids overtake a long pass.
+func (t *table) expediteUrgentSelection(ids iter.Seq[uint32]) {
+	if list := slices.Collect(ids); len(list) > 0 {
+		t.expediteSelection(ids)
+		t.urgent.add(route.NoSource, list)
+	}
 }
 
 // inheritCommit precedes the resumption of the streams. A promotion compares the selected routes

@@ -34,6 +34,10 @@ type exportTable struct {
 	outdated      bitset.Set
 	configVersion uint32
 	overtaken     overtakenRoutes
+	// reexportVersion, unless 0, is the version of the last publication that was part of a re-export.
+	reexportVersion uint64
+	// inheritedChanges holds, during a promotion, the latest route changes that a neighbor may lack.
+	inheritedChanges []uint32
 	// revision is the argument of SetRevision.
 	revision uint64
 	// replacedExports holds each element of a chain commitState.unchecked. None is empty.
@@ -103,6 +107,9 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.position = exportPosition{e.position.version + 1, sequence}
+	if e.outdated.Len() > 0 {
+		e.reexportVersion = e.position.version
+	}
 	for _, published := range routes {
 		e.setRoute(published.id, published.attributeID)
 		if !published.flags.has(routeMatchesMirror | routeIsUnchanged) {
@@ -123,6 +130,7 @@ func (t *table) publish(routes []publishedRoute, firstSequence, sequence uint64)
 	for _, group := range e.groups {
 		group.expediteWithdrawals(comparisons, since)
 	}
+	t.expediteChanges(func() []uint32 { return listRouteChanges(routes) })
 	t.sendExpressWithdrawals(routes)
 	e.hasOutdated.Store(e.outdated.Len() > 0)
 }

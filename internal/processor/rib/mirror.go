@@ -23,6 +23,8 @@ type mirror struct {
 	trimTime        time.Time
 	// replaced holds the routes that those changes have replaced, oldest first.
 	replaced []journaledRoute
+	// rerouted holds the prefixes of the latest changes of a source, oldest first.
+	rerouted []uint32
 	// differing holds the prefixes whose selection differs from their entry, except
 	// that it may be wrong about those in uncompared.
 	differing, uncompared bitset.Set
@@ -117,6 +119,9 @@ func (t *table) mirrorChanges(sequence uint64, changes []route.Change) error {
 		mirrored := m.entries.At(id)
 		if sequence != 0 && !mirrored.changesOnlyForwarding(change) {
 			m.recordChange(id, sequence)
+			if mirrored.entry.Source != change.Entry.Source {
+				m.recordSourceChange(id)
+			}
 		}
 		if mirrored.fingerprint != change.Fingerprint {
 			mirrored.attributeID = 0

@@ -21,7 +21,7 @@ func (t *table) removeOvertakenRoutes(routes []publishedRoute, firstSequence uin
 	if e.outdated.Len() == 0 {
 		return routes, since
 	}
-	var added, seen bitset.Set
+	var added, addedChanges, seen bitset.Set
 	current = routes[:0]
 	for _, published := range routes {
 		isOvertaken := published.configVersion != e.configVersion && e.outdated.Has(published.id)
@@ -46,9 +46,13 @@ func (t *table) removeOvertakenRoutes(routes []publishedRoute, firstSequence uin
 		overtaken.routes[published.id] = published
 		overtaken.extend(since).Add(published.id)
 		added.Add(published.id)
+		if published.flags.has(routeIsChange | routeIsUrgent) {
+			addedChanges.Add(published.id)
+		}
 	}
 	if added.Len() > 0 {
 		t.expediteSelection(added.All())
+		t.expediteUrgentSelection(addedChanges.All())
 	}
 	return current, since
 }

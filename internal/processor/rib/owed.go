@@ -19,12 +19,16 @@ type OwedPrefixes struct {
 	// IsAbsent is set if the neighbor retains routes without a connection.
 	IsAbsent route.FamilySet
 	NLRI     [route.FamilyCount][]byte
+	// HasTable is set if every prefix of the FIB is owed too, except for those of ExcludedNLRI. A re-export owes each neighbor most of them.
+	HasTable     route.FamilySet
+	ExcludedNLRI [route.FamilyCount][]byte
 }
 
 // owedCopy is a standby's OwedPrefixes of a connection, until the journal covers its watermark. exportTable.mutex guards it.
 type owedCopy struct {
-	owed         bitset.Set
-	owedSequence uint64
+	owed, notOwed bitset.Set
+	isTableOwed   bool
+	owedSequence  uint64
 }
 
 // CopyOwedPrefixes delays the neighbor's export for about the time in which it encodes them.
@@ -51,14 +55,34 @@ func (n *Neighbor) appendOwedPrefixes(t *table, copied *OwedPrefixes) {
 	e.mutex.Lock()
 	out := n.findAdjRIBOut(t.family)
 	copied.Sequence = min(copied.Sequence, e.overtaken.limitPosition(e.position).sequence)
-	owed := new(bitset.Set)
+	owed, excluded := new(bitset.Set), new(bitset.Set)
 	if out != nil {
 		owed, copied.IsAbsent[t.family], *nlri = out.findOwedPrefixes(), out.isAbsent, out.written.ReadAfter(0)
+		excluded, copied.HasTable[t.family] = out.invertOwedPrefixes(owed)
 	}
 	e.mutex.Unlock()
 	for id := range owed.All() {
 		*nlri = t.index.AppendNLRI(*nlri, id)
 	}
+	for id := range excluded.All() {
+		copied.ExcludedNLRI[t.family] = t.index.AppendNLRI(copied.ExcludedNLRI[t.family], id)
+	}
+}
+
+// invertOwedPrefixes removes the prefixes with a route from owed, if fewer of those are excluded because the neighbor does not hold them.
+// A successor repeats the table of a connection that is owed any, so the others cost no message. It needs the locks of findOwedPrefixes.
+func (out *adjRIBOut) invertOwedPrefixes(owed *bitset.Set) (excluded *bitset.Set, isInverted bool) {
+	e, excluded := &out.table.export, new(bitset.Set)
+	if out.isAbsent || owed.Len() <= out.table.rib.exporter.limits.smallBatchSize {
+		return excluded, false
+	}
+	excluded.AddDifference(&e.present, owed)
+	excluded.RemoveSet(&out.advertised)
+	if excluded.Len() >= owed.Len() {
+		return new(bitset.Set), false
+	}
+	owed.RemoveSet(&e.present)
+	return excluded, true
 }
 
 // findOwedPrefixes needs exportTable.mutex, and out.chunkMutex unless the neighbor is absent.
@@ -101,10 +125,11 @@ func (out *adjRIBOut) findOwedPrefixes() *bitset.Set {
 func (n *Neighbor) LoadOwedPrefixes(copied OwedPrefixes) (err error) {
 	for _, t := range n.rib.tables {
 		prefixes, decodeErr := bgp.DecodePrefixes(nil, t.family, copied.NLRI[t.family])
-		if decodeErr != nil {
+		excluded, exclusionErr := bgp.DecodePrefixes(nil, t.family, copied.ExcludedNLRI[t.family])
+		if decodeErr = cmp.Or(decodeErr, exclusionErr); decodeErr != nil {
 			return fmt.Errorf("decode the %s prefixes that are owed to %s: %w", t.family, n.address, decodeErr)
 		}
-		n.rib.runBetweenBatches(func() { err = n.loadOwedPrefixes(t, prefixes, &copied) })
+		n.rib.runBetweenBatches(func() { err = n.loadOwedPrefixes(t, prefixes, excluded, &copied) })
 		if err != nil {
 			return err
 		}
@@ -113,17 +138,20 @@ func (n *Neighbor) LoadOwedPrefixes(copied OwedPrefixes) (err error) {
 }
 
 // loadOwedPrefixes needs the selection lock.
-func (n *Neighbor) loadOwedPrefixes(t *table, prefixes []route.Prefix, copied *OwedPrefixes) error {
+func (n *Neighbor) loadOwedPrefixes(t *table, prefixes, excluded []route.Prefix, copied *OwedPrefixes) error {
 	if t.mirror == nil {
 		return errNotStandby
 	}
-	var owed bitset.Set
-	err := visitPrefixes(t, prefixes, func(prefix *route.Prefix) route.Prefix { return *prefix }, func(id uint32, _ *route.Prefix) {
-		owed.Add(id)
-		if t.states.At(id).entry.Source == route.NoSource {
-			t.markDirty(id) // Only a selection finds that an ID is unused.
-		}
-	})
+	var owed, excludedIDs bitset.Set
+	addPrefixes := func(set *bitset.Set, added []route.Prefix) error {
+		return visitPrefixes(t, added, func(prefix *route.Prefix) route.Prefix { return *prefix }, func(id uint32, _ *route.Prefix) {
+			set.Add(id)
+			if t.states.At(id).entry.Source == route.NoSource {
+				t.markDirty(id) // Only a selection finds that an ID is unused.
+			}
+		})
+	}
+	err := cmp.Or(addPrefixes(&owed, prefixes), addPrefixes(&excludedIDs, excluded))
 	e := &t.export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -137,9 +165,18 @@ func (n *Neighbor) loadOwedPrefixes(t *table, prefixes []route.Prefix, copied *O
 		out.earlier.AddSet(&owed)
 		out.backlogs[priorityUrgent].extend(e.position).AddSet(&owed)
 	default:
-		out.owedCopy = owedCopy{owed, copied.Sequence}
+		out.owedCopy = owedCopy{owed, excludedIDs, copied.HasTable[t.family], copied.Sequence}
 	}
 	return err
+}
+
+// expandOwedPrefixes is part of a promotion. It adds each prefix that may have had a route at owedSequence, unless that was excluded.
+func (out *adjRIBOut) expandOwedPrefixes(unknown *bitset.Set) {
+	if out.isTableOwed {
+		for _, set := range []*bitset.Set{&out.table.export.present, &out.table.mirror.journaled, unknown} {
+			out.owed.AddDifference(set, &out.notOwed)
+		}
+	}
 }
 
 // releaseOwedPrefixes follows a trim of the journal to sequence.

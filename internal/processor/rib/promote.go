@@ -103,8 +103,11 @@ func (r *RIB) Promote(promotion Promotion) {
 // finishPromotion follows the selection of every prefix that differed from the
 // mirror. The streams then send those and their inherited changes in one write.
 func (r *RIB) finishPromotion() {
+	if !r.tables[route.IPv4].isPromoting { // See interruptForPromotion.
+		return
+	}
 	for _, table := range r.tables {
-		table.isPromoting = false
+		table.isPromoting, table.promotionPass = false, promotionPass{}
 	}
 	r.publisher.enqueueBarrier(publication{endsPromotion: true, barrier: func() {
 		for _, table := range r.tables {
@@ -219,11 +222,7 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64, prom
 	t.mirror.differing.AddSet(unresolved)
 	suspect := t.findSuspectPrefixes(promotion)
 	t.mirror.differing.AddSet(suspect)
-	for id := range t.mirror.differing.All() {
-		if suspect.Has(id) || !t.mayDeferSelection(id, minSequence, awaitedSources) {
-			t.markDirty(id)
-		}
-	}
+	t.schedulePromotionPass(suspect, awaitedSources, minSequence)
 	unknown = new(bitset.Set)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -278,8 +277,15 @@ func (g *updateGroup) inheritChanges(e *exportTable, resumed []*adjRIBOut, journ
 		if earlierChanges[sequence] == nil {
 			earlierChanges[sequence] = journal.listChangesBetween(sequence, maxSequence, unknown)
 		}
-		if changes := earlierChanges[sequence]; !changes.IsEmpty() {
-			out.backlogs[priorityUrgent].extend(exportPosition{e.position.version, sequence}).AddSparse(changes)
+		switch changes, since := earlierChanges[sequence], (exportPosition{e.position.version, sequence}); {
+		case changes.IsEmpty():
+		case len(journal.ids) <= maxReroutedCount:
+			out.backlogs[priorityUrgent].extend(since).AddSparse(changes)
+		default: // The latest changes overtake these.
+			var prefixes bitset.Set
+			prefixes.AddSparse(changes)
+			out.scheduleEarlierRoutes(&prefixes, since)
+			e.reexportVersion = e.position.version + 1
 		}
 	}
 }

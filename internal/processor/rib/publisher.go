@@ -88,6 +88,9 @@ const (
 	routeIsExpress
 	// routeHasNoReplacement marks the removal of an entry from the cards that had no other path.
 	routeHasNoReplacement
+	// routeIsChange marks a route that overtakes a re-export, and routeIsReclassified one of which a commit has changed only the attributes.
+	routeIsChange
+	routeIsReclassified
 )
 
 func (f routeFlags) has(flag routeFlags) bool {
@@ -262,6 +265,7 @@ func (p *publisher) publishWhileSuspended(ctx context.Context, queue []publicati
 	p.publishRoutes(queue)
 	if last.endsPromotion {
 		for _, table := range p.rib.tables {
+			table.expediteInheritedChanges()
 			table.encodeSmallBatches()
 		}
 	}

@@ -160,7 +160,7 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 	defer e.mutex.Unlock()
 	batches := make(map[*exportBatch]bool)
 	for member := range e.iterateMembers {
-		for _, held := range []*bitset.Set{&member.advertised, &member.earlier, member.getAdditions(), &member.owed} {
+		for _, held := range []*bitset.Set{&member.advertised, &member.earlier, member.getAdditions(), &member.owed, &member.notOwed} {
 			exported.AddSet(held)
 		}
 		for _, queued := range slices.Concat(member.queues[:]...) {

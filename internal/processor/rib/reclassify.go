@@ -38,6 +38,8 @@ type reclassifier struct {
 	evaluator                   pathEvaluator
 	ids, cells, setIDs, scratch []uint32
 	listMasks                   []uint64
+	// installed holds the prefixes of the current batch whose installed path has been reclassified.
+	installed bitset.Set
 }
 
 // reclassifyPrefixes gives every unclassified path of ids its class under the current
@@ -60,6 +62,9 @@ func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
 	for _, id := range ids {
 		if cell := in.paths.Get(id); cell != 0 && in.unclassified.Has(id) {
 			c.ids, c.cells = append(c.ids, id), append(c.cells, cell)
+			if in.table.states.At(id).entry.Source == in.neighbor.source {
+				c.installed.Add(id)
+			}
 		}
 	}
 	c.listMasks, c.scratch = resize(c.listMasks, len(c.ids)), resize(c.scratch, len(c.ids))

@@ -115,20 +115,3 @@ func (s *reselector) selectNextPrefixes(t *table, deadline time.Time) (selectedC
 	}
 	return len(ids) - len(t.selectPrefixes(ids, true, workerCount, func() bool { return time.Now().After(deadline) }))
 }
-
-// mayDeferSelection reports whether a promotion may leave a prefix that differs from the mirror
-// to the reselector: the previous processor was further in a commit, the resumed streams were
-// sent its result, and its entry still delivers packets. minSequence is the lowest watermark.
-func (t *table) mayDeferSelection(id uint32, minSequence uint64, awaitedSources *bitset.Set) bool {
-	if !t.outdated.Has(id) || t.mirror.isChangedAfter(id, minSequence) {
-		return false
-	}
-	entry, topology := t.mirror.entries.At(id).entry, t.rib.topology.Load()
-	in := topology.getAdjRIBIn(entry.Source, t.family)
-	if in == nil {
-		return entry.Source == route.NoSource
-	}
-	in.mutex.RLock()
-	defer in.mutex.RUnlock()
-	return (in.paths.Get(id) != 0 || awaitedSources.Has(uint32(entry.Source))) && topology.isPortUp(entry.Port, t.family)
-}

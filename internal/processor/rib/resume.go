@@ -24,8 +24,13 @@ func (out *adjRIBOut) resume(watermark Watermark, journalStart uint64, unknown *
 	lacksJournal := watermark.Sequence < journalStart
 	if !progress.isCoveredBy(watermark) || lacksJournal {
 		out.scheduleTable()
+		e.reexportVersion = e.position.version
+	}
+	if deferred := &out.table.promotionPass.deferredChanges; deferred.Len() > 0 {
+		out.postponePrefixes(priorityBulk, exportPosition{e.position.version, watermark.Sequence}).AddSet(deferred)
 	}
 	if lacksJournal {
+		out.expandOwedPrefixes(unknown)
 		out.earlier.AddSet(&out.owed)
 		out.owed.RemoveSet(unknown) // Their selection makes them due.
 		out.scheduleEarlierRoutes(&out.owed, exportPosition{e.position.version - 1, watermark.Sequence})
@@ -107,6 +112,7 @@ func (out *adjRIBOut) listPossibleRules() []*exportRules {
 // not have done so. Most of those are repeats, and so not urgent. The presumption covers the prefixes of unknown.
 func (out *adjRIBOut) inheritAbsence(journaled, unknown *bitset.Set) {
 	out.unconfirmed.RetainSet(journaled)
+	out.expandOwedPrefixes(unknown)
 	out.unconfirmed.AddSet(&out.owed)
 	out.takeAdditions()
 	out.earlier.AddSet(&out.unconfirmed)

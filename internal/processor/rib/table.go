@@ -58,6 +58,7 @@ type table struct {
 	// inheritedEntries keeps its entries while isPromoting is set or any is unresolved.
 	inheritedEntries paged.Array[mirroredEntry]
 	isPromoting      bool
+	promotionPass    promotionPass
 	// lateInputs holds those that have suspect prefixes in this table.
 	lateInputs []*LateInput
 	// loadedFingerprints has those of LoadInstalled, by prefix ID, while any entry is unresolved.
@@ -161,6 +162,9 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 	return t
 }
 
+// outdatedFilter passes every path. Unlike 0, it does not make those of a table transfer urgent.
+const outdatedFilter = maxPreference + 1 + uint32(route.NoSource)
+
 // getPinnedFilter returns the filter that passes the paths of source and no other.
 func getPinnedFilter(source route.SourceID) uint32 {
 	return maxPreference + 1 + uint32(source)
@@ -179,7 +183,7 @@ func (t *table) losesTie(id, filter, preference, tieBreak uint32) bool {
 }
 
 func passesFilter(filter uint32, source route.SourceID, preference uint32) bool {
-	return preference >= filter || filter == getPinnedFilter(source)
+	return preference >= filter || filter == getPinnedFilter(source) || filter == outdatedFilter
 }
 
 // markDirty schedules the selection of a prefix. The caller wakes the selector.

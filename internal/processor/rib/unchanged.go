@@ -117,7 +117,7 @@ func (p *publishedRoute) needsComparison(sentRules, rules *exportRules) bool {
 
 // hasNewSource reports whether the route is a bulk change that replaces a route of another source.
 func (p *publishedRoute) hasNewSource() bool {
-	return p.previousID == 0 && p.previousSource != route.NoSource && !p.flags.has(routeIsUrgent|routeMatchesMirror)
+	return p.previousID == 0 && p.previousSource != route.NoSource && !p.flags.has(routeIsUrgent|routeMatchesMirror|routeIsReclassified)
 }
 
 // listComparisons returns the comparisons that the publication of routes needs, without their results.

@@ -92,8 +92,10 @@ func isUrgentChange(filter, oldCell, cell uint32, batchSize int) bool {
 
 // pruneUrgent leaves only dirty prefixes in t.urgent, because other IDs may be freed between passes.
 func (t *table) pruneUrgent() {
-	t.urgent.retain(func(id uint32) bool { return t.dirty.At(id/64).Load()&(1<<(id%64)) != 0 })
+	t.urgent.retain(t.isDirty)
 }
+
+func (t *table) isDirty(id uint32) bool { return t.dirty.At(id/64).Load()&(1<<(id%64)) != 0 }
 
 // selectUrgent gives a turn to the urgent prefixes of both families, if t is in a long pass.
 // The next pass then skips them.
@@ -109,6 +111,7 @@ func (t *table) selectUrgent() {
 		}
 		served.selectUrgentTurn()
 	}
+	t.rib.interruptForPromotion()
 }
 
 // selectUrgentTurn ends after maxUrgentCount prefixes or maxRoundTime. Its steps double in size,

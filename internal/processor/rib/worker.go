@@ -128,6 +128,7 @@ func (w *worker) selectBatch(ids []uint32) {
 		w.loader.completeRequests()
 	}
 	w.commitItems()
+	w.reclassifier.installed.Clear()
 	if w.selectedCount += len(ids); w.selectedCount >= flushSize {
 		w.flushResults()
 	}
@@ -461,5 +462,6 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	if previous.flags.has(flagPinned) {
 		published.flags |= t.compareWithLoadedEntry(item.id, previous)
 	}
+	w.classifyChange(&published, state.entry.Source)
 	w.routes = append(w.routes, published)
 }
