@@ -14,6 +14,9 @@ const (
 	// flight, which has one read of each transfer, extends it at minStandbyRate in bytes per second.
 	backpressureTimeout, maxBackpressureTimeout = time.Second, 3 * time.Second
 	minStandbyRate                              = 16 << 20
+	// The copies of a round delay the batches for longer. A transfer that has filled half of its backlog waits
+	// for roundBackpressureTimeout instead, because an overflow would leave its session unprotected until End-of-RIB.
+	roundBackpressureTimeout = 15 * time.Second
 )
 
 // WaitForStandby precedes the import of size bytes. It returns early if cancelled is closed.
@@ -44,8 +47,12 @@ func (l *Log) getBackpressureTimeout() time.Duration {
 	if !s.isConnected || s.unsentSize < highWaterMark || l.unsentSize < minThrottledSize {
 		return 0
 	}
+	age := time.Since(l.entries[l.sentCount].creationTime)
+	if s.round != nil && l.size >= maxLogBacklog/2 {
+		return roundBackpressureTimeout - age
+	}
 	extension := time.Duration(s.backlogSize-s.unsentSize) * time.Second / minStandbyRate
-	return min(backpressureTimeout+extension, maxBackpressureTimeout) - time.Since(l.entries[l.sentCount].creationTime)
+	return min(backpressureTimeout+extension, maxBackpressureTimeout) - age
 }
 
 // wakeImports makes each call of WaitForStandby check its condition. It requires the sender's mutex.

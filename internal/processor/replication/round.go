@@ -13,47 +13,81 @@ import (
 	"nsfr/internal/processor/rib"
 )
 
+// A round stays open for up to maxRoundExtension for the logs that a record has kept from it. They would otherwise be
+// unprotected until the standby has selected its paths, and those of a second round.
+const maxRoundExtension = time.Second
+
 // round copies the paths of several neighbors, which share one list of prefixes.
 type round struct {
 	startTime time.Time
 	copier    *rib.Copier
-	routes    map[LogID]*rib.Neighbor
+	// completionTime is zero until the standby has first postponed no copy.
+	completionTime time.Time
 	// reportProgress postpones the feed's timeout.
 	reportProgress func() error
 	// finishCopy reports whether the copy of a log is still valid.
 	finishCopy func(LogID) bool
 
-	// mutex guards connections, which is nil once the round has ended.
+	// mutex guards routes, and connections, which is nil once the round has ended.
 	mutex       sync.Mutex
+	routes      map[LogID]*rib.Neighbor
 	connections map[net.Conn]bool
 	writers     sync.WaitGroup
 }
 
 // advanceRound gives the standby those of candidates that are due. It leaves the round
-// open if the standby postpones some of them.
+// open if the standby postpones some of them, or another one is about to be due.
 func (f *feed) advanceRound(candidates []*Log) error {
 	logs, descriptions := f.beginCopying(candidates)
-	if f.round == nil {
-		if len(logs) == 0 {
-			return nil
-		}
+	switch {
+	case f.round != nil:
+		f.round.addLogs(logs, descriptions)
+	case len(logs) == 0:
+		return nil
+	default:
 		if err := f.startRound(logs, descriptions); err != nil {
 			return err
 		}
 	}
-	if isComplete, err := f.copyPaths(logs, descriptions); err != nil || !isComplete {
+	if isComplete, err := f.copyPaths(logs, descriptions); err != nil || !isComplete || f.extendRound() {
 		return err
 	}
 	return f.finishRound()
 }
 
-// beginCopying starts the backlog of the candidates that are still due, and that an open round includes.
+// extendRound reports whether the round waits for another log.
+func (f *feed) extendRound() bool {
+	if f.round.completionTime.IsZero() {
+		f.round.completionTime = time.Now()
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, l := range f.logs {
+		isAboutToBeDue := l.applyingCount > 0 || l.installedCount < l.head.RecordCount || l.isCopyDue()
+		if isAboutToBeDue && l.state == stateAbsent && l.dropReason == "" && l.routeState != RoutesIncomplete {
+			return time.Since(f.round.completionTime) < maxRoundExtension
+		}
+	}
+	return false
+}
+
+func (r *round) addLogs(logs []*Log, descriptions []Description) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, l := range logs {
+		r.routes[descriptions[index].Log] = l.routes
+	}
+}
+
+// beginCopying starts the backlog of the candidates that are still due. A record
+// invalidates a copy that has not finished, so the logs that have had the most come first.
 func (f *feed) beginCopying(candidates []*Log) (logs []*Log, descriptions []Description) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	slices.SortStableFunc(candidates, func(a, b *Log) int { return cmp.Compare(b.head.RecordCount, a.head.RecordCount) })
 	for _, l := range candidates {
 		_, isConfigured := f.sentLayout.Sources[l.head.Neighbor]
-		if isConfigured && l.isCopyDue() && f.logs[l.head.Log] == l && (f.round == nil || f.round.routes[l.head.Log] != nil) {
+		if isConfigured && l.isCopyDue() && f.logs[l.head.Log] == l {
 			l.start(stateCopying)
 			logs, descriptions = append(logs, l), append(descriptions, l.head)
 		}
@@ -68,9 +102,10 @@ func (f *feed) startRound(logs []*Log, descriptions []Description) error {
 		reportProgress: f.extendDeadline, finishCopy: f.finishCopy, connections: map[net.Conn]bool{},
 	}
 	var neighbors []*rib.Neighbor
-	for index, l := range logs {
-		started.routes[descriptions[index].Log], neighbors = l.routes, append(neighbors, l.routes)
+	for _, l := range logs {
+		neighbors = append(neighbors, l.routes)
 	}
+	started.addLogs(logs, descriptions)
 	started.copier = f.rib.NewCopier(neighbors)
 	f.setRound(started)
 	if err := cmp.Or(f.extendDeadline(), fabric.WriteFrame(f.writer, frameRoundStart, nil)); err != nil {
@@ -140,12 +175,13 @@ func (s *Sender) setRound(current *round) {
 
 // writePaths serves one neighbor of r, which may be nil.
 func (r *round) writePaths(connection net.Conn, id LogID) error {
-	if r == nil || r.routes[id] == nil || !r.addWriter(connection) {
+	routes := r.addWriter(connection, id)
+	if routes == nil {
 		return fmt.Errorf("log %d is not being copied", id)
 	}
 	defer r.writers.Done()
 	writer := bufio.NewWriter(connection)
-	if err := r.copier.WritePaths(r.routes[id], writer); err != nil {
+	if err := r.copier.WritePaths(routes, writer); err != nil {
 		return err
 	}
 	if !r.finishCopy(id) {
@@ -154,15 +190,19 @@ func (r *round) writePaths(connection net.Conn, id LogID) error {
 	return cmp.Or(fabric.WriteJSONFrame(writer, frameAcknowledgement, acknowledgement{}), writer.Flush(), r.reportProgress())
 }
 
-func (r *round) addWriter(connection net.Conn) bool {
+// addWriter returns nil unless the log id is part of r, which may be nil or have ended.
+func (r *round) addWriter(connection net.Conn, id LogID) *rib.Neighbor {
+	if r == nil {
+		return nil
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.connections == nil {
-		return false
+	if r.connections == nil || r.routes[id] == nil {
+		return nil
 	}
 	r.connections[connection] = true
 	r.writers.Add(1)
-	return true
+	return r.routes[id]
 }
 
 func (r *round) close() {
