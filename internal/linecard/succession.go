@@ -57,6 +57,8 @@ func inheritCard(options Options, startFastPath func(*card)) (*card, error) {
 			return nil, fmt.Errorf("handover: %w", err)
 		}
 	}
+	// The predecessor's own deadline is earlier. If it hangs, this process must not attract packets for an outdated FIB.
+	_ = channel.SetDeadline(time.Now().Add(frozenTimeout))
 	if _, err := handover.Receive[handoverCommit](channel); err != nil {
 		return nil, fmt.Errorf("handover: the predecessor has not committed: %w", err)
 	}

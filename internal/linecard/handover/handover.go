@@ -48,6 +48,8 @@ var Failpoints = []string{
 
 const (
 	maxMessageSize = 1 << 30
+	// mappedBufferSize is address space, of which a message occupies only its own pages.
+	mappedBufferSize = 128 << 20
 	// descriptorsPerMessage is below the kernel's SCM_MAX_FD.
 	descriptorsPerMessage = 200
 )
@@ -81,9 +83,15 @@ func OpenChannel(file *os.File) (Channel, error) {
 
 // Send writes message with all its fields, as binarycodec.AppendState describes.
 func Send[T any](channel Channel, message *T) error {
-	encoded := binarycodec.AppendState(make([]byte, 4), message)
+	// A buffer in the Go heap would be copied as it grows, and start collections while the card is frozen.
+	buffer, err := unix.Mmap(-1, 0, mappedBufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return os.NewSyscallError("mmap", err)
+	}
+	defer unix.Munmap(buffer) //nolint:errcheck // It fails only for a range that is not mapped.
+	encoded := binarycodec.AppendState(buffer[:4], message)
 	binary.BigEndian.PutUint32(encoded, uint32(len(encoded)-4))
-	_, err := channel.Write(encoded)
+	_, err = channel.Write(encoded)
 	return err
 }
 

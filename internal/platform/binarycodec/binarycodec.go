@@ -135,7 +135,7 @@ func (f *format) newCodec(t reflect.Type) *codec {
 	case kind == reflect.Pointer:
 		return newPointerCodec(f.getCodec(t.Elem()))
 	case kind == reflect.Map:
-		return newMapCodec(f.getCodec(t.Key()), f.getCodec(t.Elem()))
+		return f.newMapCodec(f.getCodec(t.Key()), f.getCodec(t.Elem()))
 	case kind == reflect.Struct:
 		return f.newStructCodec(t)
 	}
@@ -245,9 +245,18 @@ func newPointerCodec(element *codec) *codec {
 	}
 }
 
-func newMapCodec(keyCodec, elementCodec *codec) *codec {
+func (f *format) newMapCodec(keyCodec, elementCodec *codec) *codec {
 	encode := func(buffer []byte, value reflect.Value) []byte {
 		key, element := reflect.New(value.Type().Key()).Elem(), reflect.New(value.Type().Elem()).Elem()
+		if f.isState { // Nothing compares its encodings, and its elements may be large.
+			buffer = binary.AppendUvarint(buffer, uint64(value.Len()))
+			for entries := value.MapRange(); entries.Next(); {
+				key.SetIterKey(entries)
+				element.SetIterValue(entries)
+				buffer = elementCodec.appendItem(keyCodec.appendItem(buffer, key), element)
+			}
+			return buffer
+		}
 		var unsorted []byte
 		spans := make([][2]int, 0, value.Len())
 		for entries := value.MapRange(); entries.Next(); {

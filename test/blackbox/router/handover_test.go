@@ -219,6 +219,9 @@ func TestCardGoesOnWhenItsSuccessorFails(t *testing.T) {
 		}
 		remove()
 	}
+	finishHandover := b.holdHandover("old-commit")
+	waitUntil(t, defaultTimeout, "the successor's timeout", func() bool { return len(b.listLogLines("has not committed")) > 0 })
+	finishHandover()
 	currentPID, _ := b.readPID("card-0")
 	assertEqual(t, "the card's pid", currentPID, pid)
 	b.handOver(0)
