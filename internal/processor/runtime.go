@@ -16,6 +16,8 @@ const (
 	// minGarbageSize is the least allocation between two collections. The tables lie
 	// outside the heap, so a percentage of it alone can be less than one buffer.
 	minGarbageSize = 10 << 20
+	// heapSampleInterval is runtime.MemProfileRate. A sample in code that has not run yet takes 0.1 ms, and a takeover allocates 15 MB.
+	heapSampleInterval = 8 << 20
 )
 
 // parallelismLimiter belongs to the process, like GOMAXPROCS. It is nil in the simulator.
@@ -29,6 +31,7 @@ func tuneRuntime() (ballast []byte) {
 		scheduling.SetGoroutineTimerSlack(scheduling.ParallelTimerSlack, runtime.GOMAXPROCS(0)+spareThreadCount)
 	}
 	parallelismLimiter = scheduling.NewParallelismLimiter()
+	runtime.MemProfileRate = heapSampleInterval
 	debug.SetGCPercent(garbagePercent)
 	return make([]byte, minGarbageSize*100/garbagePercent)
 }

@@ -18,15 +18,16 @@ import (
 )
 
 // maxStandbyDelay bounds how long a new standby waits for the end of a takeover,
-// with which its copy would compete.
-const maxStandbyDelay = time.Second
+// with which its copy would compete. Without nonstop routing it protects no connection, and gets no paths during
+// the table transfers anyway. It then waits up to maxSaturatedStandbyDelay while those occupy the cores.
+const maxStandbyDelay, maxSaturatedStandbyDelay = time.Second, 3 * time.Second
 
 // runStandby follows the active processor of epoch, and then uses the time of the election.
 func (p *processor) runStandby(ctx context.Context, epoch fabric.Epoch) error {
 	go p.endpoint.DialSpares(ctx, fabric.ServiceCardControl)
 	p.followRPKI(ctx, epoch)
 	p.standby.Follow(ctx, epoch)
-	collector.Postpone(garbagePercent)
+	go collector.Postpone(garbagePercent) // It waits for a collection that is running.
 	p.standby.PrepareTakeover()
 	return nil
 }
@@ -39,17 +40,26 @@ func (p *processor) serveStandby(connection net.Conn, _ fabric.Member) {
 			return nil, err
 		}
 		a.holdDown(fatalNeighbor)
-		if !a.takeover.getStatus().Graceful {
-			return a.replication, nil // A standby that precedes the first handshakes needs no copy.
-		}
-		select {
-		case <-a.takeover.converged:
-		case <-time.After(time.Until(a.takeover.startTime.Add(maxStandbyDelay))):
+		if a.takeover.getStatus().Graceful { // After a cold start, a standby that precedes the handshakes needs no copy.
+			a.delayStandby()
 		}
 		return a.replication, nil
 	})
 	if err != nil {
 		p.logger.Debug("replication request failed", "error", err)
+	}
+}
+
+func (a *active) delayStandby() {
+	for timeout := maxStandbyDelay; timeout <= maxSaturatedStandbyDelay; timeout += observationInterval {
+		select {
+		case <-a.takeover.converged:
+			return
+		case <-time.After(time.Until(a.takeover.startTime.Add(timeout))):
+		}
+		if a.topology.Load().config.BGP.HasNonstopRouting() || !a.rib.IsImportSaturated() {
+			return
+		}
 	}
 }
 

@@ -145,6 +145,7 @@ func (s *Standby) dial(ctx context.Context, sent request) (net.Conn, error) {
 }
 
 func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStarted bool, err error) {
+	epochEnd := ctx.Done()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sent := request{Epoch: epoch}
@@ -172,6 +173,7 @@ func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStar
 		}
 	}
 	s.state.Mirror.Position.Epoch = epoch
+	s.state.Tables.GetRIB().SetFollowedEpochEnd(epochEnd)
 	stream := follower{standby: s, State: s.state, epoch: epoch, connection: connection, reader: bufio.NewReaderSize(connection, streamBufferSize)}
 	stream.resumeLogs(ctx, started)
 	return true, stream.run(ctx)

@@ -66,13 +66,13 @@ type exporter struct {
 type exportBuffer struct {
 	data, nlri   []byte
 	withdrawnIDs []uint32
+	// isPrefaulted is set once a standby has touched the pages of data.
+	isPrefaulted bool
 }
 
 var exportBufferPool = sync.Pool{New: func() any {
 	// The last message of a chunk may exceed its size, and a chunk may follow half a write.
-	data := make([]byte, 2*defaultExportLimits.maxWriteSize)
-	clear(data) // A standby writes nothing, so its takeover would have the page faults.
-	return &exportBuffer{data: data[:0]}
+	return &exportBuffer{data: make([]byte, 0, 2*defaultExportLimits.maxWriteSize)}
 }}
 
 // streamExporter is the state of one call of Export.
@@ -182,6 +182,10 @@ func (x *streamExporter) acquireBuffer() {
 	if x.pooledBuffer == nil {
 		x.pooledBuffer = exportBufferPool.Get().(*exportBuffer)
 		x.exportBuffer = *x.pooledBuffer
+	}
+	if x.writer == nil && !x.isPrefaulted { // A standby writes nothing, so its takeover would have the page faults.
+		clear(x.data[len(x.data):cap(x.data)])
+		x.isPrefaulted = true
 	}
 }
 
@@ -314,6 +318,7 @@ func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
 	if x.writer == nil {
 		out.unconfirmed.AddAll(x.withdrawnIDs)
 	} else {
+		out.table.index.PrefetchPrefixes(x.withdrawnIDs)
 		x.appendWithdrawals(out, len(x.withdrawnIDs), func(nlri []byte, index int) []byte {
 			return out.table.index.AppendNLRI(nlri, x.withdrawnIDs[index])
 		})

@@ -135,7 +135,7 @@ type presumptionResults map[filterKey]*heldPrefixes
 
 // evaluatePresumptions applies each of rulesByKey to routes. The caller holds exporter.encoding.
 func (t *table) evaluatePresumptions(rulesByKey map[filterKey]*exportRules, routes []formerRoute) presumptionResults {
-	const partSize = 8192
+	const partSize = 256 // The first export of a takeover waits for about 2,000 routes.
 	if len(routes) == 0 {
 		return nil
 	}
@@ -146,6 +146,12 @@ func (t *table) evaluatePresumptions(rulesByKey map[filterKey]*exportRules, rout
 		comparer, filter := newRouteComparer(t, nil, rules), prefixFilter{rules: rules}
 		sources[index] = make([]route.SourceID, len(part))
 		for position, former := range part {
+			// Later records load while this one is evaluated.
+			const distance = 4
+			records.PrefetchDescriptor(part[min(position+2*distance, len(part)-1)].attributeID)
+			if id := part[min(position+distance, len(part)-1)].attributeID; id != 0 {
+				records.PrefetchString(id)
+			}
 			switch {
 			case former.attributeID == 0 && filter.mayPass(former.id):
 				sources[index][position] = cmp.Or(former.source, route.LocalSource)

@@ -30,7 +30,9 @@ type RIB struct {
 	importer   *importer
 	// isStandby is set by Options.Standby or Demote, until Promote.
 	isStandby atomic.Bool
-	buildID   string
+	// followedEpochEnd is nil, or the argument of SetFollowedEpochEnd.
+	followedEpochEnd atomic.Pointer[<-chan struct{}]
+	buildID          string
 
 	// coreCount bounds the importers, the encoders and the selection workers
 	// that run at once, so that each keeps its caches for a whole batch.
@@ -120,6 +122,24 @@ func (r *RIB) Sync(ctx context.Context) error {
 // imported or requested before the call is selected and published.
 func (r *RIB) callWhenPublished(action func()) {
 	r.selector.addBarrier(func() { r.publisher.addBarrier(action) })
+}
+
+// SetFollowedEpochEnd gives a standby the channel that is closed when the epoch of the active processor ends.
+// It then abandons the reclamation of memory, for which a takeover would wait.
+func (r *RIB) SetFollowedEpochEnd(ended <-chan struct{}) { r.followedEpochEnd.Store(&ended) }
+
+// expectsPromotion reports whether the RIB is a standby without an active processor.
+func (r *RIB) expectsPromotion() bool {
+	ended := r.followedEpochEnd.Load()
+	if ended == nil || !r.isStandby.Load() {
+		return false
+	}
+	select {
+	case <-*ended:
+		return true
+	default:
+		return false
+	}
 }
 
 // runInParallel calls action for each index below count, on at most coreCount goroutines.

@@ -91,17 +91,30 @@ func isLinkScoped(address netip.Addr) bool {
 
 // setNeighbor assigns neighbor, which may be nil, to source.
 func (t *topology) setNeighbor(source route.SourceID, neighbor *Neighbor) {
-	t.neighbors = setElement(slices.Clone(t.neighbors), int(source), neighbor)
+	previous := t.neighbors
+	t.neighbors = setElement(slices.Clone(previous), int(source), neighbor)
 	if neighbor != nil {
 		t.neighborNames = setElement(slices.Clone(t.neighborNames), int(source), NeighborName{neighbor.address, neighbor.as})
 	}
-	neighborCounts := make(map[uint32]int)
-	for neighbor := range t.iterateNeighbors {
-		neighborCounts[neighbor.as]++
+	t.sharesAS = setElement(slices.Clone(t.sharesAS), int(source), false)
+	if int(source) < len(previous) && previous[source] != nil {
+		t.updateSharesAS(previous[source].as)
 	}
-	t.sharesAS = make([]bool, len(t.neighbors))
+	if neighbor != nil {
+		t.updateSharesAS(neighbor.as)
+	}
+}
+
+// updateSharesAS sets the elements of sharesAS for the neighbors in as.
+func (t *topology) updateSharesAS(as uint32) {
+	var sources []route.SourceID
 	for neighbor := range t.iterateNeighbors {
-		t.sharesAS[neighbor.source] = neighborCounts[neighbor.as] > 1
+		if neighbor.as == as {
+			sources = append(sources, neighbor.source)
+		}
+	}
+	for _, source := range sources {
+		t.sharesAS[source] = len(sources) > 1
 	}
 }
 

@@ -3,7 +3,6 @@ package bitset
 import (
 	"iter"
 	"math/bits"
-	"slices"
 
 	"nsfr/internal/processor/rib/paged"
 )
@@ -160,7 +159,11 @@ func (l *Sparse) findWord(index uint32) (position int, isFound bool) {
 	if length := len(l.wordIndexes); length == 0 || l.wordIndexes[length-1] < index {
 		return length, false
 	}
-	return slices.BinarySearch(l.wordIndexes, index)
+	// No branch of this loop depends on an element. The mispredictions of slices.BinarySearch take most of its time.
+	for count := len(l.wordIndexes); count > 1; count -= count / 2 {
+		position += count / 2 & int((int64(l.wordIndexes[position+count/2-1])-int64(index))>>63)
+	}
+	return position, l.wordIndexes[position] == index
 }
 
 func (l *Sparse) getWord(index uint32) uint64 {
