@@ -182,9 +182,7 @@ func (t *table) readBatch(encoder *encoder) {
 	}
 	if inherited := e.inherited.IntersectSparse(&batch.prefixes); !inherited.IsEmpty() {
 		batch.inherited = new(bitset.Set)
-		if len(encoder.ids) > limits.smallBatchSize {
-			batch.inherited.UseArray()
-		}
+		batch.inherited.UseArray() // Every member searches it for each prefix.
 		batch.inherited.AddSparse(&inherited)
 		batch.getInheritedMessages = sync.OnceValue(batch.findInheritedMessages)
 	}

@@ -39,7 +39,7 @@ func (t *table) reclaimMemory() {
 	hasAttributes, hasPrefixes := t.needsReclamation(1)
 	// During recovery, outgrown index tables are not worth pausing the importers.
 	needsExclusiveAccess := hasPrefixes || t.index.HasRetired() && !t.isRecovering
-	if !hasAttributes && !needsExclusiveAccess {
+	if !hasAttributes && !needsExclusiveAccess || t.rib.expectsPromotion() {
 		return
 	}
 	r := t.rib
@@ -103,12 +103,16 @@ func (t *table) compactAttributes() {
 }
 
 // reclaimPrefixes frees the IDs of the prefixes that nothing refers to. One
-// whose withdrawal is still on its way stays in t.unused for the next time.
+// whose withdrawal is still on its way stays in t.unused for the next time. Its
+// time grows with the neighbors, so it gives up between two of them if a promotion is expected.
 func (t *table) reclaimPrefixes() {
 	if t.index.IsPinned() || t.unused.Len() == 0 {
 		return
 	}
 	exported := t.getExportedPrefixes()
+	if exported == nil {
+		return
+	}
 	if t.mirror != nil {
 		t.trimJournal()
 		exported.AddSet(&t.mirror.journaled)
@@ -122,26 +126,27 @@ func (t *table) reclaimPrefixes() {
 			freeIDs = append(freeIDs, id)
 		}
 	}
-	t.unused.RetainSet(exported)
-	t.newUnusedCount = 0
 	for neighbor := range t.rib.topology.Load().iterateNeighbors {
+		if t.rib.expectsPromotion() {
+			return
+		}
 		// The exclusive access lock excludes every writer of the column.
 		in := neighbor.received[t.family]
 		unanswered := in.queries.getUnanswered()
 		freeIDs = slices.DeleteFunc(freeIDs, func(id uint32) bool { return in.paths.Get(id) != 0 || unanswered.Has(id) })
 		freeIDs = in.retainMonitoredIDs(freeIDs)
 	}
+	if !t.export.forgetUnconfirmed(freeIDs, t.rib.expectsPromotion) {
+		return
+	}
+	t.unused.RetainSet(exported)
+	t.newUnusedCount = 0
 	for _, id := range freeIDs {
 		t.index.Remove(id)
 	}
 	t.memberships.invalidate(freeIDs)
 	t.export.mutex.Lock()
 	defer t.export.mutex.Unlock()
-	var free bitset.Set
-	free.AddAll(freeIDs)
-	for member := range t.export.iterateMembers {
-		member.unconfirmed.RemoveSet(&free)
-	}
 	for _, id := range freeIDs {
 		t.export.unknown.Remove(id)
 		t.export.hold.exempt.Remove(id)
@@ -149,7 +154,24 @@ func (t *table) reclaimPrefixes() {
 	}
 }
 
-// getExportedPrefixes returns the prefixes that a stream may yet have to withdraw.
+// forgetUnconfirmed removes ids, whose withdrawals no neighbor can lack any more, from each adjRIBOut.unconfirmed.
+// It reports false as soon as mustStop is true.
+func (e *exportTable) forgetUnconfirmed(ids []uint32, mustStop func() bool) bool {
+	var forgotten bitset.Set
+	forgotten.UseArray()
+	forgotten.AddAll(ids)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for member := range e.iterateMembers {
+		if mustStop() {
+			return false
+		}
+		member.unconfirmed.RemoveSet(&forgotten)
+	}
+	return true
+}
+
+// getExportedPrefixes returns the prefixes that a stream may yet have to withdraw, or nil if a promotion is expected.
 func (t *table) getExportedPrefixes() *bitset.Set {
 	var exported bitset.Set
 	for published := range t.iterateUnpublished {
@@ -160,6 +182,9 @@ func (t *table) getExportedPrefixes() *bitset.Set {
 	defer e.mutex.Unlock()
 	batches := make(map[*exportBatch]bool)
 	for member := range e.iterateMembers {
+		if t.rib.expectsPromotion() {
+			return nil
+		}
 		for _, held := range []*bitset.Set{&member.advertised, &member.earlier, member.getAdditions(), &member.owed, &member.notOwed} {
 			exported.AddSet(held)
 		}

@@ -151,8 +151,12 @@ func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
 	}
 	comparisons := t.export.listComparisons(routes)
 	var parts []comparisonPart
+	partSize := comparisonPartSize
+	if t.rib.isExportSuspended() {
+		partSize = promotionComparisonPartSize
+	}
 	for _, comparison := range comparisons.byRules {
-		for indexes := range slices.Chunk(slices.Collect(comparison.unchanged.All()), comparisonPartSize) {
+		for indexes := range slices.Chunk(slices.Collect(comparison.unchanged.All()), partSize) {
 			parts = append(parts, comparisonPart{rulesComparison: comparison, indexes: indexes})
 		}
 	}
@@ -176,8 +180,8 @@ func (t *table) compareRoutes(routes []publishedRoute) *routeComparisons {
 	return comparisons
 }
 
-// comparisonPartSize is the number of comparisons that is worth another core.
-const comparisonPartSize = 2048
+// comparisonPartSize is the number of comparisons that is worth another core. Every stream waits for those of a promotion.
+const comparisonPartSize, promotionComparisonPartSize = 2048, 128
 
 // comparisonPart is the share of a rulesComparison that one goroutine runs.
 type comparisonPart struct {
