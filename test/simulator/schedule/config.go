@@ -218,8 +218,13 @@ func (s *schedule) resolveCommit(next model.Config, isAcknowledged bool) {
 
 func (s *schedule) awaitRollback(confirmTimeout time.Duration) {
 	const tolerance = 5 * time.Second
-	for deadline := s.getTime() + confirmTimeout + tolerance; s.readConfig() != s.formatConfig(&s.config); s.sleep(tickInterval) {
-		if s.getTime() > max(deadline, s.takeoverTime+tolerance, s.interferenceEnd+tolerance) && s.interferenceCount == 0 {
+	for deadline := s.getTime() + confirmTimeout + tolerance; ; s.sleep(tickInterval) {
+		// A processor that is paused in the read returns a result from any time after its start.
+		isLate := s.getTime() > max(deadline, s.takeoverTime+tolerance, s.interferenceEnd+tolerance) && s.interferenceCount == 0
+		if s.readConfig() == s.formatConfig(&s.config) {
+			break
+		}
+		if isLate {
 			s.report("late-rollback", "an unconfirmed commit is still in effect")
 			break
 		}
