@@ -39,8 +39,8 @@ func (m *mirror) recordChange(id uint32, sequence uint64) {
 	}
 	mirrored.sequence = uint32(sequence)
 	source := mirrored.entry.Source
-	if source == route.NoSource {
-		return
+	if source == route.NoSource || mirrored.entry.IsIGPRoute() && mirrored.fingerprint == 0 {
+		return // No neighbor holds a route.
 	}
 	// The source of an entry without a fingerprint may be a guess.
 	if mirrored.fingerprint == 0 || source != cmp.Or(mirrored.replacedSource, source) {

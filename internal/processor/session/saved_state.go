@@ -28,7 +28,9 @@ func (m *machine) getSavedState() (saved fib.SessionState) {
 	saved.Link, saved.TrialDelay, saved.IsOnTrial = uint8(m.link), timers.trialDelay, timers.isOnTrial
 	saved.ToleranceDeadline.Time, saved.RestartEndTime.Time, saved.TrialTime.Time = timers.toleranceDeadline, timers.restartEndTime, timers.trialTime
 	saved.IdleDeadline.Time, saved.ErrorDelay, saved.IsOverLimit = m.retry.idleUntil, m.retry.errorDelay, m.retry.isOverLimit
-	saved.IsLocalRestart, saved.RestartBitDeadline.Time = m.isLocalRestart, m.restartBitDeadline
+	// A successor that does not continue the connection has ended it, also before the cards have the stale marks.
+	saved.IsLocalRestart = m.isLocalRestart || m.isEstablished() && m.isNeighborRestarting()
+	saved.RestartBitDeadline.Time = m.restartBitDeadline
 	if m.isEstablished() && m.retry.errorDelay > 0 {
 		saved.ConnectionTime.Time = m.selected.selectionTime
 	}

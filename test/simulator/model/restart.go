@@ -102,8 +102,15 @@ func (m *Model) Revive(index int) {
 	}
 }
 
+// HidePaths records that the next hop of a neighbor without a connection is unreachable. Its restart may continue.
+func (m *Model) HidePaths(index int) {
+	for family := range FamilyCount {
+		m.Sweep(index, family)
+	}
+}
+
 // RestoreHiddenPaths follows Revive, when the next hop of a neighbor without a connection is reachable again. The router may
-// have kept its paths as stale ones. horizon is the settled time of the Flush that stood for the loss of that next hop.
+// have kept its paths as stale ones. horizon is the settled time at HidePaths.
 func (m *Model) RestoreHiddenPaths(index int, horizon Time) {
 	s := &m.sources[index]
 	if s.isConnected {
@@ -116,11 +123,6 @@ func (m *Model) RestoreHiddenPaths(index int, horizon Time) {
 				st.supersededAt = never
 				h.states = append(h.states, st)
 			}
-		}
-	}
-	for family := range s.families {
-		if r := &s.families[family]; r.latestDeadline > m.settledTime {
-			r.endTime = never
 		}
 	}
 }

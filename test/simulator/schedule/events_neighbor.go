@@ -106,7 +106,11 @@ func (n *neighbor) failPort() bool {
 	n.setLinkDown(true)
 	n.disconnect(true)
 	n.retainRoutes(false, false)
-	n.model.Flush(n.index)
+	if n.isLoopback() {
+		n.model.HidePaths(n.index)
+	} else {
+		n.model.Flush(n.index)
+	}
 	horizon := n.model.GetSettledTime()
 	n.repairAfter(duration, func() {
 		n.trace("neighbor %d: link is up", n.index)
