@@ -213,7 +213,7 @@ func TestOriginatedDefaultRouteReachesOnlyItsNeighbor(t *testing.T) {
 		attributes := &bgp.Attributes{ASPath: bgp.AppendASSequence(nil, localAS)}
 		expected := formatAttributes(r.neighbors[2].config.LocalNextHops[route.IPv4].AsSlice(), attributes)
 		assertEqual(t, "the route", r.sessions[2].receiver.getRoutes()[defaultRoute], expected)
-		assertEqual(t, "the port", r.fib.getEntries()[defaultRoute].Port, route.DiscardPort)
+		assertEqual(t, "the entry", r.fib.getEntries()[defaultRoute], route.Entry{Source: route.LocalSource})
 
 		r.promote(s)
 		r.assertSent(0, 0)
