@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"nsfr/internal/api"
@@ -99,7 +100,7 @@ type upgradeNetwork struct {
 
 const (
 	upgradeCardCount = 4
-	// burstCard carries no ping.
+	// burstCard carries no ping, and no other session.
 	burstCard = 3
 )
 
@@ -129,6 +130,7 @@ func startUpgradeNetwork(t *testing.T, burstRouteCount int) *upgradeNetwork {
 func (n *upgradeNetwork) startLoad(router *testbed.Router) {
 	n.router, n.routers[1] = router, router
 	n.start()
+	n.moveAnchorOffBurstCard()
 	testbed.WaitForResult(router, "BFD with FRR's link-local address is Up", isLinkLocalBFDUp, "show", "bfd")
 	n.source.waitForRoutes(n.gateways[11], n.source.routeCount)
 	for site, destinations := range map[int][]string{
@@ -142,6 +144,19 @@ func (n *upgradeNetwork) startLoad(router *testbed.Router) {
 		}
 	}
 	n.stopBurst = n.source.startBurst()
+}
+
+// moveAnchorOffBurstCard restarts that card if it anchors the loopback session, which the first card in service does.
+func (n *upgradeNetwork) moveAnchorOffBurstCard() {
+	arguments := []string{"show", "bgp", "neighbor", "10.255.0.2"}
+	if testbed.QueryRouter[api.Neighbor](n.router, arguments...).Card != burstCard {
+		return
+	}
+	n.router.SignalCard(burstCard, syscall.SIGKILL)
+	testbed.WaitForResult(n.router, "another card anchors the session", func(neighbor api.Neighbor) bool {
+		return neighbor.Card != burstCard && neighbor.State == "Established"
+	}, arguments...)
+	n.start()
 }
 
 // observeConnections returns the BGP connections of neighbors, as their own kernels identify them.
