@@ -22,5 +22,6 @@ done
 (cat "$nsfr"; echo another digest) > next
 "$nsfr" lab fault burst "${router##*/}" 2000 --directory lab
 time "$nsfr" fleet upgrade next --inventory routers.yaml "${@:3}"
-"$nsfr" lab fault burst "${router##*/}" 0 --directory lab
-"$nsfr" lab check --directory lab
+trap - EXIT
+"$nsfr" lab down --directory lab
+"$nsfr" lab check lab

@@ -38,7 +38,7 @@ func requireRefusal(router *testbed.Router, command, expected string) {
 
 func TestUpgradesAndCommitsThatAProcessCouldNotFollowAreRefused(t *testing.T) {
 	t.Parallel()
-	const config, cardCount = "as: 64500\nrouter_id: 192.0.2.1\nchassis: {card_count: 3}\n", 3
+	const config, cardCount = "as: 64500\nrouter_id: 192.0.2.1\nchassis: {card_count: 8}\n", 8
 	next, distant := buildExecutable(t, nextVersions), buildExecutable(t, distantVersions)
 	router := testbed.StartRouter(testbed.NewNamespace(t, "router"), config)
 	requireRefusal(router, "upgrade "+distant, "speaks fabric protocol "+distantVersions.String())
@@ -53,9 +53,9 @@ func TestUpgradesAndCommitsThatAProcessCouldNotFollowAreRefused(t *testing.T) {
 	runCLI(router, "config confirm", "")
 	requireExecutable(router, testbed.BinaryPath, listMembers(cardCount))
 
-	// The last card keeps the earlier version, because the command ends before it.
+	// The last cards keep the earlier version, because the command ends before them. The first one checks an upload.
 	if output, err := runUpgrade(router, next, func(line string, command *os.Process) {
-		if strings.Contains(line, "handing over card-0") {
+		if strings.Contains(line, "handing over card-1") {
 			testbed.RequireNoError(t, command.Kill())
 		}
 	}); err == nil {
