@@ -28,3 +28,5 @@ once more when the card joins. It keeps its source even if a better path arrives
 **Found in it** by an independent tester, a model. A card whose link to the successor stalled for 1 to 3 s did not count as late (`router/TestStalledCardLinkInTakeover`),
 and a card that woke in a new epoch could leave service at once. Both are fixed. One finding from 31 random episodes is open, and has no reliable test.
 Once, a card without CPU time for 4.6 s reset both of its connections when it read the new epoch. The cause was not traced.
+
+[A third decision](late-card-frozen-prefixes.md) replaced the rule for the kept prefixes.

@@ -114,7 +114,7 @@ func indexStatuses(cards []cardlink.CardState) map[cardlink.ConnectionID]cardlin
 type Protection struct {
 	// Reasons has an element for each established session: why the standby
 	// would not continue it or, without nonstop routing, lacks its paths, or "". It also has one for each absent neighbor whose
-	// retained paths the standby lacks.
+	// retained paths the standby lacks, and for each handshake while no connection could continue.
 	Reasons map[netip.Addr]string
 	// UpdateLag counts the UPDATEs of held sessions that the standby has not applied.
 	UpdateLag uint64
@@ -131,6 +131,8 @@ func (s *Sender) GetProtection() Protection {
 		if l.head.IsEstablished {
 			protection.Reasons[l.head.Neighbor] = cmp.Or(common, l.explainCopy(), s.explainRetention(l, statuses))
 			protection.UpdateLag += l.countUnacknowledgedUpdates()
+		} else if l.head.ID != 0 && common != "" {
+			protection.Reasons[l.head.Neighbor] = common // The neighbor may have the KEEPALIVE, and so an established session.
 		} else if hasAny, _ := l.hasPaths(); hasAny && l.routeState != RoutesIncomplete && (common != "" || !l.isFollowed()) {
 			protection.Reasons[l.head.Neighbor] = cmp.Or(common, loadingReason)
 		}
