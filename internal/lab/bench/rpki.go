@@ -87,7 +87,7 @@ func answerQuery(connection net.Conn, reader *bufio.Reader, records []byte) erro
 }
 
 // startOriginValidation starts a cache that runs until ctx ends, and makes every import policy reject invalid routes.
-// It returns when the router has evaluated all routes with the records. A later commit of the lab would undo it.
+// It returns when both processors have evaluated all routes with the records. A later commit of the lab would undo it.
 func (t *testbed) startOriginValidation(ctx context.Context) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -118,5 +118,26 @@ func (t *testbed) startOriginValidation(ctx context.Context) error {
 		})
 	})
 	t.result.Figures.add("rpki_record_count", float64(recordCount))
-	return errors.Join(err, t.WaitUntilQuiet(ctx, t.options.Timeout))
+	return errors.Join(err, t.WaitUntilQuiet(ctx, t.options.Timeout), t.waitForIdleStandby(ctx))
+}
+
+// waitForIdleStandby waits for the standby's own pass through the table, which no status reports.
+func (t *testbed) waitForIdleStandby(ctx context.Context) error {
+	const samplePeriod, idleCores = 500 * time.Millisecond, 0.1
+	if err := t.findActive(ctx); err != nil {
+		return err
+	}
+	pid, _ := t.router.FindProcess(t.router.GetMembers()[1-t.activeSlot.Load()])
+	return t.waitFor(ctx, "an idle standby", func(ctx context.Context) error {
+		return wait.Poll(ctx, statusPollInterval, func() error {
+			before := t.sampleCPU()
+			if err := wait.Sleep(ctx, samplePeriod); err != nil {
+				return err
+			}
+			if cores := (t.sampleCPU().secondsByPID[pid] - before.secondsByPID[pid]) / samplePeriod.Seconds(); cores > idleCores {
+				return fmt.Errorf("the standby uses %.2f cores, expected at most %.2f", cores, idleCores)
+			}
+			return nil
+		})
+	})
 }
