@@ -30,3 +30,18 @@ doubt or error the whole text is parsed, so messages keep their line numbers. `{
 The faster parser alone was not enough: commits took 1.3 to 2.7 s on three busy cores. The size check rewrote a config that has passwords and
 parsed it again, and the two processors compiled one after the other. c2bb4965 removed both. What remains is mostly JSON: 110 ms for the
 request's body and 190 ms for the layout that the standby gets. The last two rows miss the target.
+
+## The second pass
+
+A trace of one commit showed a serial chain: the request's JSON, the parser and then the size check, the active processor's disk, the standby's disk,
+and only then the standby's parser and compiler. Each row has two runs of three commits, alternately, on 8 cores of a busy machine.
+
+| Build | 200 lists | From files | One unsorted list |
+| --- | --- | --- | --- |
+| Before | 0.89 to 1.01 s | 0.98 to 1.83 s | 0.95 to 1.15 s |
+| A sort by buckets, the size check beside the parser, and buffers that are allocated once | 0.77 to 1.02 s | 0.84 to 0.99 s | 0.98 to 1.13 s |
+| Also 7e70727d: the standby compiles while both disks write | 0.68 to 0.98 s | 0.66 to 0.82 s | 0.75 to 0.99 s |
+
+The first three changes were not timed apart. A first attempt kept the parser's sizes in `config.Router` to spare the second scan, but equal configs then compared as different.
+At 60 x 1M under churn, half of the commits still take 1.02 to 1.15 s. The request's body stays with `encoding/json` (90 ms), whose limit of nesting protects the processor.
+The remaining step is to send and store only the changed part of a text.
