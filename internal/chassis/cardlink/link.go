@@ -16,6 +16,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/binarycodec"
+	"nsfr/internal/platform/tcp"
 	"nsfr/internal/platform/wait"
 )
 
@@ -178,14 +179,15 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 	if err := l.saveLostChanges(connection, summary); err != nil {
 		return err
 	}
-	go func() { disconnect(l.readReports(ctx, connection)) }()
+	go func() { disconnect(l.readReports(ctx, tcp.WrapRaw(connection))) }()
 	size, err := l.reconcile(ctx, progressWriter{connection}, summary)
 	if err != nil {
 		return err
 	}
 	go func() { disconnect(l.watchProgress(ctx, size)) }()
 
-	writer := bufio.NewWriterSize(connection, streamBufferSize)
+	writer := bufio.NewWriterSize(tcp.WrapRaw(connection), streamBufferSize)
+	var queue []frame
 	for {
 		select {
 		case <-l.queued:
@@ -195,11 +197,13 @@ func (l *link) stream(ctx context.Context, connection net.Conn, summary summary)
 		for l.programmer.isWithholding() {
 			time.Sleep(redialInterval)
 		}
-		for _, frame := range l.takeQueue() {
-			if err := fabric.WriteFrame(writer, frame.frameType, frame.payload); err != nil {
+		queue = l.swapQueue(queue[:0])
+		for _, frame := range queue {
+			if err := fabric.BufferFrame(writer, frame.frameType, frame.payload); err != nil {
 				return err
 			}
 		}
+		clear(queue)
 		if err := writer.Flush(); err != nil {
 			return err
 		}
@@ -308,11 +312,11 @@ func (l *link) update(change func()) {
 	l.programmer.progress.Broadcast()
 }
 
-func (l *link) takeQueue() []frame {
+func (l *link) swapQueue(empty []frame) []frame {
 	l.programmer.mutex.Lock()
 	defer l.programmer.mutex.Unlock()
 	queue := l.queue
-	l.queue, l.queueSize = nil, 0
+	l.queue, l.queueSize = empty, 0
 	return queue
 }
 

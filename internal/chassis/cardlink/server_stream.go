@@ -307,5 +307,5 @@ func (s *serverStream) reportPauses(done <-chan struct{}) {
 func (s *serverStream) write(frameType fabric.FrameType, payload []byte) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return cmp.Or(fabric.WriteFrame(s.writer, frameType, payload), s.writer.Flush())
+	return cmp.Or(fabric.BufferFrame(s.writer, frameType, payload), s.writer.Flush())
 }

@@ -1,6 +1,7 @@
 package fabric
 
 import (
+	"bufio"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -27,14 +28,32 @@ func WriteFrame(writer io.Writer, frameType FrameType, payload []byte) error {
 	if len(payload) > MaximumPayloadSize {
 		return newPayloadSizeError(frameType, int64(len(payload)), MaximumPayloadSize)
 	}
-	header := [FrameHeaderSize]byte{byte(frameType)}
-	binary.BigEndian.PutUint32(header[1:], uint32(len(payload)))
-	buffers := net.Buffers{header[:], payload}
+	buffers := net.Buffers{appendFrameHeader(make([]byte, 0, FrameHeaderSize), frameType, len(payload)), payload}
 	if len(payload) == 0 {
 		buffers = buffers[:1]
 	}
 	_, err := buffers.WriteTo(writer)
 	return err
+}
+
+// BufferFrame writes one frame, whose payload is the concatenation of parts. It allocates nothing.
+func BufferFrame(writer *bufio.Writer, frameType FrameType, parts ...[]byte) (err error) {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if size > MaximumPayloadSize {
+		return newPayloadSizeError(frameType, int64(size), MaximumPayloadSize)
+	}
+	_, err = writer.Write(appendFrameHeader(writer.AvailableBuffer(), frameType, size))
+	for _, part := range parts {
+		_, err = writer.Write(part) // It repeats any earlier error.
+	}
+	return err
+}
+
+func appendFrameHeader(data []byte, frameType FrameType, payloadSize int) []byte {
+	return binary.BigEndian.AppendUint32(append(data, byte(frameType)), uint32(payloadSize))
 }
 
 // ReadFrame reads one frame and nothing after it. The payload reuses buffer,

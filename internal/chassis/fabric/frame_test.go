@@ -1,7 +1,9 @@
 package fabric
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"strings"
@@ -19,6 +21,23 @@ func TestReadFrameReportsWhereTheStreamEnds(t *testing.T) {
 func TestReadFrameRejectsOversizedPayload(t *testing.T) {
 	if _, _, err := ReadFrame(strings.NewReader("\x07\xff\xff\xff\xff"), nil); err == nil || !strings.Contains(err.Error(), "4294967295 exceeds") {
 		t.Errorf("error is %v", err)
+	}
+}
+
+func TestBufferFrameJoinsItsPartsWithoutAllocation(t *testing.T) {
+	var output, expected bytes.Buffer
+	writer, head, tail := bufio.NewWriter(&output), []byte("head"), bytes.Repeat([]byte("tail"), 10_000)
+	allocationCount := testing.AllocsPerRun(10, func() {
+		output.Reset()
+		if err := cmp.Or(BufferFrame(writer, 7, head, tail), writer.Flush()); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if err := WriteFrame(&expected, 7, append(head, tail...)); err != nil || !bytes.Equal(output.Bytes(), expected.Bytes()) {
+		t.Errorf("the frame has %d bytes and differs from the %d of WriteFrame, whose error is %v", output.Len(), expected.Len(), err)
+	}
+	if allocationCount != 0 {
+		t.Errorf("a frame allocates %v times, expected 0", allocationCount)
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	maxTotalBacklog = 96 << 20
 	// maxEntryCount bounds the records in a neighbor's directory entry. It covers about ten connections.
 	maxEntryCount = 100
+	// maxSpareSize bounds the capacity of backlog.spareInput.
+	maxSpareSize = 16 << 10
 )
 
 // backlog is the part of a Log that the standby has not acknowledged. It is
@@ -27,6 +29,8 @@ type backlog struct {
 	sentCount int
 	// size counts the bytes of input in entries, and unsentSize those that are not in flight.
 	size, unsentSize int
+	// spareInput is empty. It has the memory of an acknowledged entry, so that a burst allocates none.
+	spareInput []byte
 }
 
 // entry is a record, a run of input, or the start of a log whose neighbor has no paths.
@@ -67,7 +71,9 @@ func (l *Log) appendInput(messages []byte, state session.InputState) {
 		last.input, last.end = append(last.input, messages...), l.head
 		l.countInput(len(messages))
 	} else if l.state != stateAbsent {
-		l.appendEntry(entry{input: slices.Clone(messages)})
+		input := append(l.spareInput, messages...)
+		l.spareInput = nil
+		l.appendEntry(entry{input: input})
 	}
 }
 
@@ -137,7 +143,11 @@ func (l *Log) acknowledge() (hasChanged bool) {
 		return false // The log was dropped meanwhile.
 	}
 	previous := l.acknowledged
-	l.acknowledged = l.entries[l.sentCount-1].end
+	last := &l.entries[l.sentCount-1]
+	l.acknowledged = last.end
+	if size := cap(last.input); size > cap(l.spareInput) && size <= maxSpareSize {
+		l.spareInput = last.input[:0]
+	}
 	l.addSizes(l.unsentSize-l.size, 0)
 	l.entries, l.sentCount = slices.Delete(l.entries, 0, l.sentCount), 0
 	if l.acknowledged.RecordCount == previous.RecordCount {

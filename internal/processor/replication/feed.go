@@ -32,8 +32,8 @@ type feed struct {
 	sentPorts    *[]rib.Port
 	sentNextHops *fib.DynamicNextHops
 	sent         position
-	// inputFrame is reused for each frameInput.
-	inputFrame []byte
+	// inputHeader is reused for each frameInput.
+	inputHeader []byte
 }
 
 func newFeed(sender *Sender, connection net.Conn) *feed {
@@ -224,7 +224,7 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 		}
 	}
 	for _, routeBatch := range next.routes {
-		err, size = cmp.Or(err, fabric.WriteFrame(f.writer, frameRoutes, routeBatch)), size+len(routeBatch)
+		err, size = cmp.Or(err, fabric.BufferFrame(f.writer, frameRoutes, routeBatch)), size+len(routeBatch)
 	}
 	f.mutex.Lock()
 	f.lastRouteSequence = max(f.lastRouteSequence, f.sent.JournalStart)
@@ -268,8 +268,8 @@ func (f *feed) writeEntry(sent entry) error {
 		return fabric.WriteJSONFrame(f.writer, frameRecord, numberedRecord{sent.end.Log, sent.end.RecordCount, *sent.record})
 	default:
 		header := inputHeader{sent.end.Log, sent.end.RecordCount, sent.getInputOffset(), sent.isFinal}
-		f.inputFrame = append(header.append(f.inputFrame[:0]), sent.input...)
-		return fabric.WriteFrame(f.writer, frameInput, f.inputFrame)
+		f.inputHeader = header.append(f.inputHeader[:0])
+		return fabric.BufferFrame(f.writer, frameInput, f.inputHeader, sent.input)
 	}
 }
 

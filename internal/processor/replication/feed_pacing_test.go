@@ -57,3 +57,25 @@ func TestBatchCountFollowsTheInputSize(t *testing.T) {
 		})
 	}
 }
+
+func TestLoggedInputReusesTheMemoryOfAcknowledgedInput(t *testing.T) {
+	const updateCount = 100
+	a, update := newTestActive(t.Context(), t), encodeRandomUpdate(rand.New(rand.NewPCG(1, 0)))
+	a.takeBatch(t, a.sequence)
+	a.connect()
+	a.takeBatch(t, a.sequence)
+	a.log.acknowledge()
+	allocationCount := testing.AllocsPerRun(10, func() {
+		for range updateCount {
+			a.input.Offset += uint64(len(update))
+			a.log.RecordInput(update, a.input)
+		}
+		if entries := a.log.takeEntries(); len(entries) != 1 || len(entries[0].input) != updateCount*len(update) {
+			t.Fatalf("the log has %d entries, expected one with %d UPDATEs", len(entries), updateCount)
+		}
+		a.log.acknowledge()
+	})
+	if allocationCount > 1 { // That is the result of takeEntries.
+		t.Errorf("a batch of %d UPDATEs allocates %v times, expected once", updateCount, allocationCount)
+	}
+}
