@@ -154,11 +154,9 @@ func (f *feed) sendInstalled(ctx context.Context) (err error) {
 		return err
 	}
 	sequence, batches := f.rib.CopyInstalled()
-	if err := f.writeNextHops(); err != nil {
-		return err
-	}
+	err = f.writeNextHops()
 	for changes := range batches {
-		if err = fabric.WriteFrame(f.writer, frameInstalled, cardlink.NewRouteBatch(changes)); err != nil {
+		if err = cmp.Or(err, fabric.BufferFrame(f.writer, frameInstalled, cardlink.NewRouteBatch(changes))); err != nil {
 			break
 		}
 	}

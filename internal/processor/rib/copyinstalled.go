@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"nsfr/internal/processor/rib/intern"
+	"nsfr/internal/processor/rib/paged"
 	"nsfr/internal/wire/route"
 )
 
@@ -21,11 +22,14 @@ type installedCopy struct {
 	fingerprints []uint64
 	prefixes     []route.Prefix
 	unpin        func()
+	// unmaps free the memory of the three slices.
+	unmaps [3]func()
 }
 
 // CopyInstalled returns the installed entries as of sequence, the last one that
 // FIB.Program returned. It waits for FinishLoading and for one selection pass.
 // Each of batches overwrites the previous one. They refer to no prefix ID, so a caller that stalls delays no import.
+// The caller must iterate over batches exactly once, which frees their memory.
 func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]) {
 	// The state is incomplete while entries load, and until a promotion's first pass.
 	selected := make(chan struct{})
@@ -56,11 +60,14 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 		copies[index].readPrefixes()
 	}
 	return sequence, func(yield func([]route.Change) bool) {
+		isContinued := true
 		for _, copied := range copies {
-			if !copied.yieldBatches(yield) {
-				return
+			isContinued = isContinued && copied.yieldBatches(yield)
+			for _, unmap := range copied.unmaps {
+				unmap()
 			}
 		}
+		copies = nil
 	}
 }
 
@@ -68,22 +75,22 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 func newInstalledCopy(t *table) installedCopy {
 	c, capacity := installedCopy{table: t, unpin: func() {}}, int(t.index.GetIDLimit())+installedBatchSize
 	var allocations sync.WaitGroup
-	allocations.Go(func() { c.states = allocatePrefaulted[prefixState](capacity) })
-	allocations.Go(func() { c.fingerprints = allocatePrefaulted[uint64](capacity) })
-	c.prefixes = allocatePrefaulted[route.Prefix](capacity)
+	allocations.Go(func() { c.states, c.unmaps[0] = allocatePrefaulted[prefixState](capacity) })
+	allocations.Go(func() { c.fingerprints, c.unmaps[1] = allocatePrefaulted[uint64](capacity) })
+	c.prefixes, c.unmaps[2] = allocatePrefaulted[route.Prefix](capacity)
 	allocations.Wait()
 	return c
 }
 
-// allocatePrefaulted returns an empty slice whose pages are resident. One call of clear
+// allocatePrefaulted returns an empty result of paged.MapSlice whose pages are resident. One call of clear
 // cannot be preempted, so a garbage collection would stop every goroutine until it returns.
-func allocatePrefaulted[Element any](capacity int) []Element {
-	elements := make([]Element, capacity)
+func allocatePrefaulted[Element any](capacity int) (elements []Element, unmap func()) {
+	elements, unmap = paged.MapSlice[Element](capacity)
 	for part := range slices.Chunk(elements, installedBatchSize) {
 		clear(part)
 		runtime.Gosched()
 	}
-	return elements[:0]
+	return elements[:0], unmap
 }
 
 // copyStates needs the selection lock.
