@@ -42,10 +42,4 @@ func lowerSlowPathPriority(fastPathThreadID int, logger *slog.Logger) {
 	if err := scheduling.LowerProcessPriority(scheduling.GetRankedNice(slowPathNice), fastPathThreadID); err != nil {
 		logger.Warn("forwarding may be delayed on saturated CPUs", "error", err)
 	}
-	if !scheduling.IsMachineShared() {
-		// The slow path then preempts a standby that loads its tables on the same CPUs.
-		if err := scheduling.SetProcessTimeSlice(scheduling.ShortTimeSlice, fastPathThreadID); err != nil {
-			logger.Debug("cannot change the time slice", "error", err)
-		}
-	}
 }

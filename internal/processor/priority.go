@@ -3,7 +3,6 @@ package processor
 import (
 	"log/slog"
 	"sync"
-	"time"
 
 	"nsfr/internal/platform/scheduling"
 )
@@ -48,26 +47,13 @@ func (s priorityState) getRank() int {
 	}
 }
 
-// getTimeSlice lets the short steps of a route change preempt a standby that loads its tables on the same CPUs.
-func (s priorityState) getTimeSlice() time.Duration {
-	if s.isConverged && !scheduling.IsMachineShared() {
-		return scheduling.ShortTimeSlice
-	}
-	return 0
-}
-
 func (p *priority) update(change func(*priorityState)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	previousRank, previousSlice := p.state.getRank(), p.state.getTimeSlice()
+	previousRank := p.state.getRank()
 	change(&p.state)
 	// A change of GOMAXPROCS waits for the garbage collector, so neither a standby nor a takeover has a limit.
 	parallelismLimiter.SetEnabled(p.state.isConverged && !p.state.isCopying)
-	if slice := p.state.getTimeSlice(); slice != previousSlice {
-		if err := scheduling.SetProcessTimeSlice(slice, p.exemptThreadIDs...); err != nil {
-			p.logger.Debug("cannot change the time slice", "error", err)
-		}
-	}
 	if rank := p.state.getRank(); rank != previousRank && scheduling.IsMachineShared() {
 		err := scheduling.SetProcessRank(rank, p.exemptThreadIDs...)
 		if err != nil && rank < recoveryNice {

@@ -111,9 +111,9 @@ func setPriority(threadID, nice int) error {
 }
 
 // SetProcessTimeSlice sets the time slice of every current and future thread of
-// this process but exemptThreadIDs. A short slice does not change a thread's share of the CPU, but
-// lets it preempt others sooner when it wakes. 0 is the default. Linux before 6.12 ignores it.
-func SetProcessTimeSlice(slice time.Duration, exemptThreadIDs ...int) error {
+// this process. A short slice does not change a thread's share of the CPU, but
+// lets it preempt others sooner when it wakes. Linux before 6.12 ignores it.
+func SetProcessTimeSlice(slice time.Duration) error {
 	return forEachThread(func(threadID int) error {
 		attributes, err := unix.SchedGetAttr(threadID, 0)
 		if err == nil {
@@ -124,7 +124,7 @@ func SetProcessTimeSlice(slice time.Duration, exemptThreadIDs ...int) error {
 			return fmt.Errorf("set time slice %s on thread %d: %w", slice, threadID, err)
 		}
 		return nil
-	}, exemptThreadIDs...)
+	})
 }
 
 // forEachThread calls update once for each thread but exemptThreadIDs. It lists the
