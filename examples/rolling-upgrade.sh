@@ -1,6 +1,7 @@
 #!/bin/bash
 # Times `nsfr fleet upgrade` on a backbone of 20 routers in the lab, under probes and a burst.
 # Usage: rolling-upgrade.sh DIRECTORY [PREFIX_COUNT [FLAGS OF FLEET UPGRADE...]]
+# The routers share this machine, and each one that upgrades is busy for a few seconds. --batch limits their number.
 set -euo pipefail
 nsfr=$(realpath "$(command -v "${NSFR:-nsfr}")")
 mkdir "$1"

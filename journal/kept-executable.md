@@ -16,4 +16,4 @@ A new supervisor opens `/proc/PID/exe` of the processes that it adopts, and give
 Each process has its own file, because during an upgrade a processor may already need the new release for its config.
 
 An incompatible standby used to start and stay unready. Now the old release returns, and the supervisor logs why.
-`checkSuccessor` is the one place that must change when a release speaks a range of protocols.
+With [ranges of protocols](protocol-version-ranges.md), `checkSuccessor` also compares the supervisor's own range, since two installations may pass without an upgrade.
