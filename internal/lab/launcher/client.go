@@ -31,8 +31,6 @@ type Process struct {
 	Environment []string
 	// CPUs restricts the process and its descendants, unless it is empty.
 	CPUs []int
-	// Nice, if negative, is the nice value of the process, provided that the launcher may raise priorities.
-	Nice int
 }
 
 // Client controls one launcher process. It is safe for concurrent use.

@@ -135,12 +135,10 @@ func (s *service) StartProcess(spec Process, pid *int) error {
 		*pid = process.Pid
 		return process.Release() // reapChildren waits for it.
 	}
-	return scheduling.RunWithRaisedPriority(spec.Nice, func() error {
-		if len(spec.CPUs) == 0 {
-			return startProcess()
-		}
-		return scheduling.RunWithAffinity(spec.CPUs, startProcess)
-	})
+	if len(spec.CPUs) == 0 {
+		return startProcess()
+	}
+	return scheduling.RunWithAffinity(spec.CPUs, startProcess)
 }
 
 func (s *service) StartProxy(spec topology.Proxy, _ *struct{}) error {

@@ -16,7 +16,6 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
-	"nsfr/internal/config"
 	"nsfr/internal/lab/emulator"
 	"nsfr/internal/lab/launcher"
 	"nsfr/internal/lab/topology"
@@ -29,9 +28,6 @@ const (
 	// processTimeout bounds the wait for a process to start, exit or become active.
 	processTimeout      = 30 * time.Second
 	cpuOversubscription = 16
-	// reflectorNice gives a fleet's reflectors 7 times the CPU share of their clients. With equal shares they are
-	// the slowest routers, and every client processes each of their intermediate states (journal/backbone-of-120.md).
-	reflectorNice = -9
 	// requestTimeout bounds one status request.
 	requestTimeout = 3 * time.Second
 )
@@ -132,20 +128,11 @@ func (r *Router) startSupervisor() error {
 		CPUs:        r.lab.options.RouterCPUs,
 		Environment: r.lab.getRouterEnvironment(),
 	}
-	if len(r.lab.Routers) > cpuOversubscription && r.isReflector() {
-		process.Nice = reflectorNice
-	}
 	if r.logPipe != nil {
 		process.Arguments, process.LogPath = append(process.Arguments, "--log-to-stderr"), r.logPipe.source.Name()
 	}
 	_, err := r.lab.launcher.StartProcess(process)
 	return err
-}
-
-func (r *Router) isReflector() bool {
-	return slices.ContainsFunc(r.Config.Neighbors, func(neighbor config.Neighbor) bool {
-		return neighbor.RouteReflectorClient != nil && *neighbor.RouteReflectorClient
-	})
 }
 
 // getRouterEnvironment tells routers with what they share their CPUs, and limits the threads

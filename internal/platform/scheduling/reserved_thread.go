@@ -1,7 +1,6 @@
 package scheduling
 
 import (
-	"errors"
 	"runtime"
 	"sync"
 
@@ -47,16 +46,4 @@ func EnterBulkMode(cpus []int) error {
 			return setAffinity(threadID, cpus)
 		}, unix.Gettid())
 	})
-}
-
-// RunWithRaisedPriority calls function on a thread with a negative nice value, which the processes that it
-// starts inherit. It changes no priority if nice is not negative, or if this process lacks the privilege.
-func RunWithRaisedPriority(nice int, function func() error) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	original, err := readNice(callingThread)
-	if err != nil || nice >= min(original, 0) || setPriority(callingThread, nice) != nil {
-		return function()
-	}
-	return errors.Join(function(), setPriority(callingThread, original))
 }
