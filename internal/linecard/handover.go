@@ -160,6 +160,7 @@ func (a *attempt) run(ctx context.Context, startTime time.Time) error {
 	<-a.stopped
 	overlapDuration := time.Since(overlapTime)
 	reachStep(handover.OldCommitted)
+	a.transfer.Disconnect()
 	a.node.AnnounceHandover()
 	_ = a.channel.SetDeadline(time.Now().Add(frozenTimeout))
 	_ = handover.Send(a.channel, new(a.plane.ExportCounters())) // A successor that has failed since is a crash of the card.

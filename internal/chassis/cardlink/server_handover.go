@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/binarycodec"
+	"nsfr/internal/platform/tcp"
 )
 
 // A card's successor gets a snapshot of the FIB, and then the batches that the card has applied since. To the
@@ -113,6 +114,9 @@ func (t *Transfer) Freeze() (thaw func()) {
 	t.server.mutex.Lock()
 	return t.server.mutex.Unlock
 }
+
+// Disconnect requires a Freeze that never ends. The processor then connects to the successor, however long the exit takes.
+func (t *Transfer) Disconnect() { _ = tcp.Unwrap(t.stream.socket).Close() }
 
 // Export requires Freeze, as does any use of the result.
 func (t *Transfer) Export() (ServerState, error) {

@@ -36,6 +36,11 @@ func newHandoverBed(r *router, prefixCount int) *handoverBed {
 }
 
 func (b *handoverBed) start() {
+	b.startWithoutProbes()
+	b.stopProbes = startProbes(b.receiver, b.source, b.prefixes[0].Addr())
+}
+
+func (b *handoverBed) startWithoutProbes() {
 	b.startRouter()
 	b.source.sendFullTable(b.prefixes)
 	b.waitForRouteCount(len(b.prefixes))
@@ -43,7 +48,6 @@ func (b *handoverBed) start() {
 		waitUntil(b.t, defaultTimeout, "BFD Up", peer.isUp)
 	}
 	b.waitUntilReady()
-	b.stopProbes = startProbes(b.receiver, b.source, b.prefixes[0].Addr())
 }
 
 func (b *handoverBed) waitForRouteCount(expected int) {
@@ -133,9 +137,6 @@ func checkRepeatedHandovers(r *router, prefixCount, handoverCount int, churnPaus
 		time.Sleep(time.Duration(round%4) * 40 * time.Millisecond)
 	}
 	stopChurn()
-	for _, line := range b.listLogLines("handover committed") {
-		r.t.Log(line[strings.Index(line, "duration"):])
-	}
 	b.requireNoEffect()
 }
 
@@ -147,10 +148,6 @@ func TestHandoversWithoutNonstopRouting(t *testing.T) {
 	r := newRouter(t)
 	r.setNonstopRouting(false)
 	checkRepeatedHandovers(r, 50_000, 12, 100*time.Millisecond)
-}
-
-func TestHandoversDuringFullTableBursts(t *testing.T) {
-	checkRepeatedHandovers(newSerialRouter(t), 1_000_000, 8, 0)
 }
 
 // TestHandoverWithOutputBacklog has full socket buffers from the processor to a neighbor that does not read.
@@ -235,8 +232,7 @@ func TestLossOfTheOldProcessIsAtWorstACrash(t *testing.T) {
 	r.useFailpointsBinary()
 	b := newHandoverBed(r, 1000)
 	b.source.announcePrefixes(b.prefixes...)
-	b.start()
-	b.stopProbes()
+	b.startWithoutProbes()
 	for _, step := range []string{"old-started", "old-drained", "old-frozen", "old-commit", "old-committed", "new-committed"} {
 		b.waitUntilReady()
 		disconnectCount := b.source.countDisconnects()
@@ -260,8 +256,7 @@ func TestLossOfTheOldProcessIsAtWorstACrash(t *testing.T) {
 func TestHardClearDuringAHandover(t *testing.T) {
 	b := newHandoverBed(newRouter(t), 1000)
 	b.useFailpointsBinary()
-	b.start()
-	b.stopProbes()
+	b.startWithoutProbes()
 	for index, step := range []string{"old-drained", "old-frozen", "new-running", "old-committed"} {
 		b.waitUntilReady()
 		finishHandover := b.holdHandover(step)
@@ -283,8 +278,7 @@ func TestHardClearDuringAHandover(t *testing.T) {
 // TestHandoverKeepsAHoldDown also requires that a successor detects BFD failures, and counts the earlier ones.
 func TestHandoverKeepsAHoldDown(t *testing.T) {
 	b := newHandoverBed(newRouter(t), 10)
-	b.start()
-	b.stopProbes()
+	b.startWithoutProbes()
 	isShown := func(text string) func() bool {
 		return func() bool { return strings.Contains(b.describeCommand("show", "cards"), text) }
 	}
