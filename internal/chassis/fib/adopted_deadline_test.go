@@ -18,3 +18,18 @@ func TestFamilyThatIsDownOnALaterReplicaExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryDeadlineIsTheEarlierOfTwoReplicas(t *testing.T) {
+	now := time.Now()
+	newState := func(delay time.Duration) NeighborFamily {
+		return NeighborFamily{Up: true, RecoveryDeadline: Deadline{now.Add(delay)}}
+	}
+	for otherDelay, expected := range map[time.Duration]time.Duration{time.Minute: time.Minute, 3 * time.Minute: 2 * time.Minute} {
+		replica := newReplicaWithTwoNeighbors(t, neighborEntry, newState(2*time.Minute), true)
+		other := Neighbor{Address: neighborAddress, Families: [route.FamilyCount]NeighborFamily{newState(otherDelay), newState(otherDelay)}}
+		replica.AdoptStaleDeadlines(replica.GetStatus().Position, map[route.SourceID]Neighbor{neighborEntry.Source: other})
+		if actual := replica.GetNextDeadline().Sub(now); actual != expected {
+			t.Errorf("beside a deadline in %s, the next one is in %s, expected %s", otherDelay, actual, expected)
+		}
+	}
+}

@@ -44,7 +44,7 @@ func (r *Replica) BackdateRecoveryDeadlines(deadline time.Time, delay time.Durat
 }
 
 // AdoptStaleDeadlines takes from others, the directory of a replica at position, the deadlines
-// of absent neighbors that have reached this one late or not at all.
+// of absent neighbors that have reached this one late or not at all, and the recovery deadlines that have reached it late.
 func (r *Replica) AdoptStaleDeadlines(position Position, others map[route.SourceID]Neighbor) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -57,6 +57,7 @@ func (r *Replica) AdoptStaleDeadlines(position Position, others map[route.Source
 			continue // The neighbor has returned, and this table lacks the marks.
 		}
 		for family, adopted := range other.Families {
+			neighbor.Families[family].RecoveryDeadline.limitTo(adopted.RecoveryDeadline)
 			switch state := &neighbor.Families[family]; {
 			case state.Up && !adopted.Up && position.Sequence > r.position.Sequence:
 				// The routes have ended there. At an equal position, that replica may have been cut off alone.
