@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -37,6 +38,9 @@ const (
 	maxTimerDelay      = 4 * time.Millisecond
 	backoffFactor      = 1.5
 	backoffHalfLife    = 8 * time.Second
+	// On a machine of its own, a router delays the FIB only after publications have been late for minOverloadDuration.
+	// That outlasts the start of a standby, whose end would otherwise leave the FIB delayed for several seconds.
+	minOverloadDuration = 3 * time.Second
 
 	// Where routers share a machine, minBurstPublicationCount publications in a row raise the publish interval to sharedPublishInterval.
 	// Each publication also wakes every neighbor on that machine, and a longer interval only enlarges a takeover's exports.
@@ -86,8 +90,8 @@ type pacer struct {
 	peakInterval   time.Duration
 	peakTime       time.Time
 	suspendedUntil time.Time
-	// wasLate is set if the previous publication exceeded a limit.
-	wasLate bool
+	// lateSince is zero unless the previous publication exceeded a limit. All since then have.
+	lateSince time.Time
 	// burstCount counts the publications in a row. The interval after the last one ended at intervalEnd.
 	burstCount  int
 	intervalEnd time.Time
@@ -101,10 +105,14 @@ func (p *pacer) recordPublication(passCount uint64, timerDelay time.Duration, no
 	interval, maxInterval := p.getPublishInterval(now), maxPublishInterval
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.wasLate && interval <= middlePublishInterval {
+	isOverloaded := !p.lateSince.IsZero() && (p.isMachineShared || now.Sub(p.lateSince) >= minOverloadDuration)
+	if !isOverloaded && interval <= middlePublishInterval {
 		maxInterval = middlePublishInterval
 	}
-	if p.wasLate = isLate; isLate {
+	if !isLate {
+		p.lateSince = time.Time{}
+	} else {
+		p.lateSince = cmp.Or(p.lateSince, now)
 		p.peakInterval, p.peakTime = min(time.Duration(float64(interval)*backoffFactor), maxInterval), now
 	}
 	if now.Sub(p.intervalEnd) > interval+minPublishInterval || now.Before(p.suspendedUntil) {

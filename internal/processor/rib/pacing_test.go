@@ -6,7 +6,7 @@ import (
 )
 
 func TestIntervalsFollowTheBacklog(t *testing.T) {
-	var p pacer
+	p := pacer{isMachineShared: true}
 	now := time.Now()
 	assertIntervals := func(publishInterval, passInterval time.Duration) {
 		t.Helper()
@@ -74,4 +74,19 @@ func TestBurstOnSharedMachineHasFewerPublications(t *testing.T) {
 	assertEqual(t, "publish interval after a pause", shared.getPublishInterval(end.Add(time.Second)), minPublishInterval)
 	shared.suspend(end)
 	assertEqual(t, "publish interval after a suspension", shared.getPublishInterval(end.Add(pacingSuspension)), minPublishInterval)
+}
+
+func TestOnlyLastingOverloadDelaysTheFIBOnAnOwnMachine(t *testing.T) {
+	var p pacer
+	start := time.Unix(1, 0)
+	now := start
+	for ; now.Sub(start) < minOverloadDuration; now = now.Add(p.getPublishInterval(now)) {
+		p.recordPublication(maxQueuedPassCount+1, 2*maxTimerDelay, now)
+		assertEqual(t, "pass interval in a short overload", p.getPassInterval(now, minPassInterval), minPassInterval)
+	}
+	for range 2 {
+		p.recordPublication(maxQueuedPassCount+1, 0, now)
+	}
+	assertEqual(t, "publish interval in a lasting overload", p.getPublishInterval(now), maxPublishInterval)
+	assertEqual(t, "pass interval in a lasting overload", p.getPassInterval(now, minPassInterval), maxPassInterval)
 }
