@@ -2,6 +2,7 @@
 
 **Problem.** At 20,000 changes/s from 60 neighbors with 1M prefixes each, a router took 1.2 cores, against a target of 0.3. That
 decides how many routers fit on a machine. A model did this work. **The target is missed:** the router now takes 0.78.
+[Later work](cost-at-low-rates.md) concerns lower rates, and has a newer roofline.
 
 Unless stated, figures are single runs of `nsfr bench churn --flows 0` on 8 CPUs of a busy machine, where one build varies by 15%.
 CPU time is from each thread's `schedstat`, and shares are from `perf`.

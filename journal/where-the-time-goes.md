@@ -60,3 +60,23 @@ build its sessions beforehand, the cards can send their last batches with the vo
 interning it and running the policy [has since saved about a seventh](cost-of-a-change.md#graceful-restart).
 
 [The takeover's chain](takeover-chain.md) has the phases after that work, and [the cost of a change](cost-of-a-change.md) the steady state.
+
+## A route change
+
+`nsfr bench churn --flows 0` at full size, with 20,000 changes/s. The latencies and the CPU time are from three runs. The shares are from a profile of `e1713764`, whose cost at this rate is the same.
+
+| | Result | The limit |
+| --- | --- | --- |
+| From the UPDATE to all 8 FIBs: the median, and the slowest 1% | 12.5 ms, and 15.8 to 17.5 ms | 10 ms for the tick, and about 2 ms of work |
+| The slowest 1% while a standby starts | 24.6 to 25.4 ms | The same |
+| Cores, without the idle cost | 0.72 to 0.88 | About 0.57 with this tick |
+| *The router's 8 cores* | | |
+| Computing routes: import, selection, FIBs and export, on both processors and the cards | 5% | |
+| Sending and receiving | 4% | |
+| Wakeups and Go's scheduler | 2% | |
+| BFD, beats and heartbeats | 1% | |
+| On disk | 0 | |
+| Waiting for the next tick | 88% | |
+| *Why the slowest were slowest* | They arrived just after a tick. While a standby starts, they also met a garbage collection on busy CPUs. | |
+
+The median is above half a tick because the benchmark sends each change 7 ms after the previous one has arrived. [The cost at low rates](cost-at-low-rates.md) has the floors.
