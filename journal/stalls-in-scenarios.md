@@ -23,6 +23,7 @@ the whole guest for 40 to 95 ms, every 1.5 s, passed 4 runs of 4. A loop that to
 `lab run` and `lab check` give the same verdicts and exit codes as before. `lab run` adds a line if the second judgment meets every expectation, and CI
 then reports `stall`, with the evidence, instead of `FAIL`. No stall excuses a lost probe, a BFD failure or a failed step.
 With the loop above and a monitor that was stopped as long, three runs of three ended in that line.
+[An independent check](weakened-checks.md#stalls-in-scenarios) then narrowed the rule. It now requires steal time, which that imitation lacks.
 
 My first imitation left the monitor running. It counts the wait behind another thread as load, so it measured no stall, and those runs failed as they should.
 

@@ -38,3 +38,21 @@ Ten further runs of the last row are not in the table: their processors, those o
 
 - `TestAdvertisedCountAfterCrash` passes on release 0.5.0 with the 3 CPUs that CI gives it, because the standby is ready before the crash. `TestAdvertisedCountAfterEarlyCrash` fails there with 22,739 routes for 1.
 - The costs of the tests with an unindexed policy were recorded before they had that failpoint, so up to six shared 4 CPUs. They now share none.
+
+# Checks that changed after `e171376`
+
+A model that had written none of these changes judged each.
+
+## Stalls in scenarios
+
+The old judgment was wrong as a test of the router: it failed a correct one whose card had no CPU. That a stall caused the three failures at `e171376` remains unproven.
+[Its replacement](stalls-in-scenarios.md), `6ab20036`, passed three kinds of synthetic record that the old one failed. They fail again, in `TestOnlyStallsOfAProbesCardsShortenItsDelay`.
+
+| Record | Rule now |
+| --- | --- |
+| A stall without steal time, which the guest's own software can cause | Steal time on that machine must confirm half of the stall. It did for all 21 real stalls of 25 ms or more in 20 records. |
+| A delay of 60 ms beside a stall of 20 ms | The stalls must cover half of the delay, as in the audit. |
+| 40 ms of loss during a stall, then a delay of 40 ms without one | Only stalls while the late probe was in transit count. |
+
+**It cannot be exactly as strict.** A router's own delay passes in a run in which the hypervisor stops one of that probe's cards for half of it, and at most 50 ms remain.
+A router cannot bring that about, so its fault fails the other runs.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"nsfr/internal/lab/checker/model"
 	"nsfr/internal/lab/record"
@@ -30,8 +31,11 @@ func listCardStalls(saved *record.Record) cardStalls {
 		for ; len(statuses) > 0 && statuses[0].End <= delay.Start; statuses = statuses[1:] {
 			pinnedCPUs[cardKey{saved.Topology.GetRouter(statuses[0].Router), statuses[0].Slot}] = statuses[0].PinnedCPU
 		}
+		if delay.Kind != record.CPUStall || !isConfirmedBySteal(saved, delay) {
+			continue
+		}
 		for card, cpu := range pinnedCPUs {
-			if delay.Kind == record.CPUStall && delay.Machine == card.router.Machine && cpu != nil && *cpu == delay.CPU {
+			if delay.Machine == card.router.Machine && cpu != nil && *cpu == delay.CPU {
 				periods := stalls[card]
 				periods.add(delay.Start, delay.End)
 				stalls[card] = periods
@@ -41,12 +45,36 @@ func listCardStalls(saved *record.Record) cardStalls {
 	return stalls
 }
 
+// isConfirmedBySteal reports whether the hypervisor admits half of stall, which the machine's own software, and so
+// the router, could otherwise have caused. The record has only the CPU with the most steal time in each period.
+func isConfirmedBySteal(saved *record.Record, stall record.MachineDelay) bool {
+	const stealAccountingDelay = 20 * time.Millisecond
+	period := interval{stall.Start, stall.End.Add(stealAccountingDelay)}
+	var total time.Duration
+	for _, steal := range saved.MachineDelays {
+		if steal.Kind == record.StealTime && steal.Machine == stall.Machine && period.intersects(interval{steal.Start, steal.End}) {
+			total += steal.Steal
+		}
+	}
+	return 2*total >= stall.End.Sub(stall.Start)
+}
+
+// getStallTime returns for how long senderStalls or a card on path held up the first probe of arrival.
+// It returns 0 if that is less than half of the probe's delay, because the router's own delay may overlap the stalls.
+func (s cardStalls) getStallTime(senderStalls intervalSet, path trace, arrival record.Arrival) time.Duration {
+	if len(s) == 0 {
+		return 0
+	}
+	stallTime := s.mergeInto(senderStalls, path).getOverlap(interval{arrival.Start.Add(-arrival.InitialDelayIncrease), arrival.Start})
+	if 2*stallTime < arrival.InitialDelayIncrease {
+		return 0
+	}
+	return stallTime
+}
+
 // mergeInto returns the union of periods and the stalls of the cards on path. Among paths
 // of equal cost a probe's cards are unknown, so only those of its ingress count there.
 func (s cardStalls) mergeInto(periods intervalSet, path trace) intervalSet {
-	if len(s) == 0 {
-		return periods
-	}
 	links := path.links
 	if len(path.avoidable) > 0 || len(links) > len(path.routers)+1 {
 		links = links[:1]

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -10,16 +11,24 @@ import (
 // The flow enters by card 2 and leaves by card 0, and card N is pinned to CPU 10+N.
 func TestOnlyStallsOfAProbesCardsShortenItsDelay(t *testing.T) {
 	newStall := func(cpu int, start, end float64) []record.MachineDelay {
-		return []record.MachineDelay{{Kind: record.CPUStall, CPU: cpu, Start: getTime(start), End: getTime(end)}}
+		return []record.MachineDelay{
+			{Kind: record.CPUStall, CPU: cpu, Start: getTime(start), End: getTime(end)},
+			{Kind: record.StealTime, CPU: cpu, Start: getTime(end - 0.1), End: getTime(end + 0.15), Steal: getTime(end).Sub(getTime(start))},
+		}
 	}
-	const delay = 90 * time.Millisecond
+	stall := newStall(12, 101.02, 101.09)[0]
+	addSteal := func(machine int, start float64, steal time.Duration) []record.MachineDelay {
+		return []record.MachineDelay{stall, {Kind: record.StealTime, Machine: machine, Start: getTime(start), End: getTime(start + 0.25), Steal: steal}}
+	}
 	for name, test := range map[string]struct {
 		delays               []record.MachineDelay
 		lostCount            uint32
+		delay                time.Duration
 		isUnpinned, expected bool
 	}{
 		"ingress card":      {delays: newStall(12, 101.02, 101.09), expected: true},
 		"egress card":       {delays: newStall(10, 101.02, 101.09), expected: true},
+		"half of the delay": {delays: newStall(12, 101.02, 101.051), delay: 60 * time.Millisecond, expected: true},
 		"both in turn":      {delays: append(newStall(12, 101, 101.03), newStall(10, 101.05, 101.08)...), expected: true},
 		"both at once":      {delays: append(newStall(12, 101, 101.03), newStall(10, 101, 101.03)...)},
 		"no stall":          {},
@@ -29,7 +38,15 @@ func TestOnlyStallsOfAProbesCardsShortenItsDelay(t *testing.T) {
 		"unpinned card":     {delays: newStall(12, 101.02, 101.09), isUnpinned: true},
 		"lost probes":       {delays: newStall(12, 101, 101.2), lostCount: 11},
 		"steal time is not": {delays: []record.MachineDelay{{Kind: record.StealTime, CPU: 12, Start: getTime(101), End: getTime(101.25)}}},
+		// In these, the router may have caused the delay.
+		"no steal time":          {delays: []record.MachineDelay{stall}},
+		"little steal time":      {delays: addSteal(0, 101, 20*time.Millisecond)},
+		"earlier steal time":     {delays: addSteal(0, 100.5, time.Second)},
+		"another machine's":      {delays: addSteal(1, 101, time.Second)},
+		"stall of under half":    {delays: newStall(12, 101.02, 101.04), delay: 60 * time.Millisecond},
+		"stall before the probe": {delays: newStall(12, 101, 101.04), lostCount: 8, delay: 40 * time.Millisecond},
 	} {
+		delay := cmp.Or(test.delay, 90*time.Millisecond)
 		f := newFixture(t)
 		f.addContinuation()
 		late := f.addFlow(101, test.lostCount)

@@ -192,7 +192,7 @@ func (c *flowCheck) checkContinuity(known segment) {
 	c.addMeasurement(TotalJudgedProbeCount, int(known.end.Sub(known.start)/c.flow.Interval))
 	c.addMeasurement(JudgedProbeCount, int(c.failurePeriods.getOverlap(known.interval)/c.flow.Interval))
 	nextSequence, lastArrival := uint32(0), c.flow.Start
-	stalls := c.omittedStalls.mergeInto(c.stalls[known.routers[0].Machine], known.trace)
+	senderStalls := c.stalls[known.routers[0].Machine]
 	sentinel := record.Arrival{
 		Egress: known.exits[0].egress, TTL: known.exits[0].getTTL(), FirstSequence: c.flow.SentCount, Start: c.flow.End, End: c.flow.End,
 	}
@@ -203,7 +203,7 @@ func (c *flowCheck) checkContinuity(known segment) {
 		lostCount := max(int(arrival.FirstSequence)-int(nextSequence), 0)
 		// A stalled sender skips no sequence number, so only the delay needs a correction.
 		between := interval{lastArrival, arrival.Start}
-		stallTime := stalls.getOverlap(between)
+		stallTime := max(senderStalls.getOverlap(between), c.omittedStalls.getStallTime(senderStalls, known.trace, arrival))
 		c.measureGap(known, between, lostCount, max(arrival.InitialDelayIncrease-stallTime, 0))
 		// The time of a delay within a run is unknown, so no stall is subtracted.
 		c.measureGap(known, interval{arrival.Start, arrival.End}, 0, arrival.MaxDelayIncrease)
