@@ -18,7 +18,9 @@ func TestOnlyStallsOfAProbesCardsShortenItsDelay(t *testing.T) {
 	}
 	stall := newStall(12, 101.02, 101.09)[0]
 	addSteal := func(machine int, start float64, steal time.Duration) []record.MachineDelay {
-		return []record.MachineDelay{stall, {Kind: record.StealTime, Machine: machine, Start: getTime(start), End: getTime(start + 0.25), Steal: steal}}
+		return []record.MachineDelay{
+			stall, {Kind: record.StealTime, Machine: machine, Start: getTime(start), End: getTime(start + 0.25), Steal: steal},
+		}
 	}
 	for name, test := range map[string]struct {
 		delays               []record.MachineDelay

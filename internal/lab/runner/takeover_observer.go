@@ -45,10 +45,11 @@ func (i *injection) observeTakeover(fail func() error) error {
 	state.apply(true)
 	err := fail()
 	state.apply(false)
-	start, isTakeover := i.start, err == nil && !router.IsOutOfService()
+	// Without a marker every observer would report a recovery at once.
+	start, isObservable := i.start, err == nil && !router.IsOutOfService() && len(state.markers) > 0
 	i.lab.runInBackground(func(ctx context.Context) error {
 		defer router.markers.observing.Unlock()
-		if isTakeover {
+		if isObservable {
 			state.recordRecovery(ctx, start)
 		}
 		state.isToggled = false
