@@ -25,7 +25,8 @@ import (
 // of the processor is in the neighbor's socket or in connection.unsent. A connection whose neighbor cannot be
 // established yet is closed. Any other state, and so every timer and goroutine, delays the handover.
 
-const drainPollInterval = time.Millisecond
+// The request for a drain is repeated every drainRequestRoundCount polls, since a resumption in progress can undo it.
+const drainPollInterval, drainRequestRoundCount = time.Millisecond, 50
 
 // Suspension lasts from Suspend to Resume, or to the exit of the process.
 type Suspension struct {
@@ -109,17 +110,19 @@ func (r *Relay) checkSettled() error {
 // Drain returns once no suspended connection reads, and the processor has ended their fabric connections.
 // requestDrain is cardlink.Transfer.RequestDrain.
 func (s *Suspension) Drain(ctx context.Context, requestDrain func([]cardlink.ConnectionID) error) error {
-	var ids []cardlink.ConnectionID
-	for _, c := range s.connections {
-		ids = append(ids, c.id)
-	}
-	if err := requestDrain(ids); err != nil {
-		return err
-	}
-	for {
+	for round := 0; ; round++ {
 		pending := slices.DeleteFunc(slices.Clone(s.connections), (*connection).interruptRead)
 		if len(pending) == 0 {
 			return nil
+		}
+		if round%drainRequestRoundCount == 0 {
+			var ids []cardlink.ConnectionID
+			for _, c := range pending {
+				ids = append(ids, c.id)
+			}
+			if err := requestDrain(ids); err != nil {
+				return err
+			}
 		}
 		if wait.Sleep(ctx, drainPollInterval) != nil {
 			return fmt.Errorf("the processor has not drained the relay of neighbor %s in time", pending[0].neighbor.Address)

@@ -23,6 +23,9 @@ var gate = struct {
 	resumed   chan struct{}
 }{listeners: map[*pausableListener]bool{}}
 
+// accepting is held for reading during each accept, which can still succeed after its deadline has been set.
+var accepting sync.RWMutex
+
 type pausableListener struct {
 	Listener
 	number int
@@ -65,6 +68,8 @@ func Listen(name string, open func() (net.Listener, error)) (_ Listener, isInher
 func PauseListeners() (resume func()) {
 	resumed := make(chan struct{})
 	setGate(resumed, time.Unix(1, 0))
+	accepting.Lock()
+	defer accepting.Unlock()
 	return func() {
 		setGate(nil, time.Time{})
 		close(resumed)
@@ -88,7 +93,9 @@ func (l *pausableListener) Accept() (net.Conn, error) {
 		if resumed != nil {
 			<-resumed
 		}
-		if connection, err := l.Listener.Accept(); !errors.Is(err, os.ErrDeadlineExceeded) {
+		accepting.RLock()
+		connection, err := l.Listener.Accept()
+		if accepting.RUnlock(); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return connection, err
 		}
 	}
