@@ -49,14 +49,14 @@ The p99 was 69 to 91 ms in those runs, against a target of 20. Execution traces 
 | Cause | Remedy |
 | --- | --- |
 | The copy of the installed entries put 48 MB on a heap whose goal is 20 MB away. Every goroutine that allocated, so every import, waited for that collection: 30 to 45 ms on a busy machine. | The copy is mapped outside the heap (7849aaa1). A test counts its heap bytes. |
-| Two late publications raised the pass interval, which then took 2 s to fall. Changes took 30 to 60 ms all that time. | On a machine of its own, a router delays the FIB only after 3 s of late publications. |
+| Two late publications raised the pass interval, which then took 2 s to fall. Changes took 30 to 60 ms all that time. | On a machine of its own, a router delays the FIB only after 3 s of late publications (a8a3d3b6). |
 | The copies fill all 8 CPUs. The active processor collects every 120 ms meanwhile, and stopping its threads takes 3 to 11 ms, since some are waiting for a CPU. | None. No allocation site has over a quarter of the bytes. A standby on its own machine takes most of that load away. |
 
 With both remedies, three runs had a p99 of **24.6, 25.3 and 25.4 ms**, against 37 to 54 ms in four earlier runs on that guest. So the target is still missed. The first remedy alone had one run,
 under the tracer, with changes of up to 84 ms. The later build also has other work on the copy. Without a starting standby, the p99 was 15.8, 15.8 and 17.5 ms.
 
 **Wrong guess.** I first blamed the kernel's scheduler, and gave the cards and the active processor a time slice of 0.5 ms (fde1ec05, removed in 63765293). The p99 was 37 and 54 ms
-with it and 42 and 45 ms without, on one guest, and 26, 60 and 88 ms against 69 to 91 ms on another. That was before the first remedy, so it deserves another try.
+with it and 42 and 45 ms without, on one guest, and 26, 60 and 88 ms against 69 to 91 ms on another. On top of both remedies it gave 25, 55 and 64 ms, against 25 ms without.
 
 ## The roofline
 
