@@ -39,7 +39,7 @@ func decodeVersion(output []byte, err error) (version ExecutableVersion, _ error
 // CheckProtocol returns an error unless v can join the process name, which speaks versions.
 func (v ExecutableVersion) CheckProtocol(name string, versions fabric.Versions) error {
 	if _, err := versions.Negotiate(v.Versions); err != nil {
-		return fmt.Errorf("version %s speaks fabric protocol %s, and %s %s: that needs a release between the two, or a restart of the router",
+		return fmt.Errorf("version %s speaks fabric protocol %s, and %s %s: that needs a release in between, or a full restart",
 			v.Version, v.Versions, name, versions)
 	} else if v.Oldest == 0 {
 		return fmt.Errorf("version %s offers no range of fabric protocols, so it cannot replace a running card", v.Version)
