@@ -62,7 +62,10 @@ func listEndOfRIBSent(watermarks replication.Watermarks) (families route.FamilyS
 // finishLateInput follows a sweep or flush of family. Until then, the entries that lost input explains stay on the cards.
 func (n *neighbor) finishLateInput(family route.Family) {
 	if n.continued != nil && n.continued.LateInput != nil {
-		go n.continued.LateInput.FinishFamilies(family)
+		go func() {
+			n.continued.FinishLateInput(n.active.ctx) // An End-of-RIB within that input does not end it.
+			n.continued.LateInput.FinishFamilies(family)
+		}()
 	}
 }
 

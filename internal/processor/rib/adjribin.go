@@ -69,8 +69,8 @@ type adjRIBIn struct {
 	// While staleCount is positive, a path is stale unless it is in refreshed.
 	staleCount int
 	refreshed  bitset.Set
-	// hasSweptPaths is set if stale paths may have been deleted since the last promotion with a LateInput.
-	hasSweptPaths atomic.Bool
+	// hasMissedDeadline is set from MarkExpired until the next promotion with a LateInput.
+	hasMissedDeadline atomic.Bool
 	// spared holds the paths that only a takeover has made stale. ExpireStale keeps them.
 	spared bitset.Set
 	// publishesMarks is set from PublishStaleMarks until the sweep.

@@ -72,6 +72,7 @@ func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
 // missed deadline, so that its withdrawals are due within 2 s. Neither
 // HoldWithdrawals nor pacing delays them.
 func (n *Neighbor) MarkExpired(family route.Family) {
+	n.received[family].hasMissedDeadline.Store(true)
 	e := &n.rib.tables[family].export
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -116,7 +116,7 @@ func (t *table) findSuspectPrefixes(promotion *Promotion) (all *bitset.Set) {
 		}
 	}
 	for neighbor := range t.rib.topology.Load().iterateNeighbors {
-		neighbor.received[t.family].hasSweptPaths.Store(false)
+		neighbor.received[t.family].hasMissedDeadline.Store(false)
 	}
 	return all
 }
@@ -145,7 +145,7 @@ func (w *worker) isFrozen(item *selectionItem, result *rowDecision, rowIndex int
 		return true
 	case in == nil || !w.topology.isPortUp(state.entry.Port, t.family):
 		return false
-	case in.hasSweptPaths.Load() && w.hasLostPath(state.entry, rowIndex):
+	case in.hasMissedDeadline.Load() && w.hasLostPath(state.entry, rowIndex):
 		return false
 	default:
 		// After a later commit, the new export rules must not see attributes from the previous import rules.

@@ -166,9 +166,6 @@ func (in *adjRIBIn) deleteStalePaths() int {
 
 func (in *adjRIBIn) deleteExpiringPaths() int {
 	pathCount := in.paths.Len()
-	if in.staleCount > 0 {
-		in.hasSweptPaths.Store(true)
-	}
 	if in.staleCount == pathCount && in.spared.Len() == 0 {
 		in.deleteAllPaths()
 	} else if in.staleCount > 0 {

@@ -196,6 +196,11 @@ func (c *cardMember) checkBackboneSample(status *linecard.VirtualStatus) {
 	if !c.view.ProcessorLive && *lossTime == 0 {
 		*lossTime = c.getTime()
 	}
+	for _, n := range c.neighbors[:c.loopbackCount] {
+		if *lossTime != 0 && c.getTime() > *lossTime+c.gracePeriod-3*cardTickInterval && n.isOnCard(c.slot) {
+			c.model.AllowFlush(n.index) // An anchor that was cut off reaches its deadline before the other cards.
+		}
+	}
 	if *lossTime != 0 && c.getTime() > *lossTime+c.gracePeriod+expiryTolerance && len(status.Resolutions) > 0 {
 		c.report("expired-resolution", "%s has had no processor since %s, and still has %v", c.Host, *lossTime, status.Resolutions)
 	}
@@ -219,6 +224,7 @@ func (s *schedule) replaceMovedConnections() {
 		if isAnchored && n.connection != nil && !n.isOnCard(slot) && n.connection.IsPeerReading() {
 			s.count("connection left on a former anchor")
 			n.loseConnection(nil, errors.New("another anchor"))
+			n.outageTime = 0 // The faulty card has kept the connection open, so the neighbor's timer starts only now.
 		}
 	}
 }

@@ -33,9 +33,9 @@ func (s *schedule) crashBesideLateCard() bool {
 		}, func() {})
 		s.sleepWithChurn(lead, 1)
 	}
-	// Only a continued connection can deliver its input later, and the standby may lack the end of an earlier one.
+	// Only a continued connection can deliver its input later.
 	lacksInput := func(n *neighbor) bool {
-		return n.changeTime >= startTime || n.getCardSlot() == c.slot && !s.isSettled(n.changeTime)
+		return n.changeTime >= startTime || n.getCardSlot() == c.slot && n.connection == nil && !s.isSettled(n.changeTime)
 	}
 	if s.getActive() != active || !s.isNonstop() || slices.ContainsFunc(s.neighbors, lacksInput) {
 		before = status{}
