@@ -65,6 +65,7 @@ func (r *Relay) Suspend() (*Suspension, error) {
 	for _, c := range r.connections {
 		if c.parameters != nil {
 			c.isSuspended, s.connections = true, append(s.connections, c)
+			c.input.tailSize = max(c.input.tailSize, 2*maxReadSize) // One more read may precede the resumption.
 			_ = c.neighborSide.SetWriteDeadline(time.Unix(1, 0))
 		}
 	}
