@@ -31,6 +31,7 @@ type adjRIBOut struct {
 	// backlogs hold the prefixes that this member needs beyond those of its group.
 	backlogs [priorityCount]dirtySet
 	commitState
+	interruptedTransfer
 	// isWaiting is set if the last task was taskNone, and isUrgent if it was an urgent chunk.
 	isWaiting, isUrgent bool
 	// isLagging diverts the group's batches to backlogs.
@@ -130,6 +131,7 @@ func (out *adjRIBOut) enterGroup(rules *exportRules) {
 	}
 	if previous != nil {
 		out.abandonGroup()
+		out.interruptTransfer()
 	}
 	out.group, group.members = group, append(group.members, out)
 	if previous != nil && len(previous.filters) > 0 {
@@ -210,6 +212,10 @@ func (out *adjRIBOut) spillQueue(priority priority, start int) {
 func (out *adjRIBOut) enqueue(priority priority, queued queuedBatch) {
 	queue, limits := append(out.queues[priority], queued), &out.table.rib.exporter.limits
 	out.queues[priority] = queue
+	if out.isFinishingTransfer(priority) && !queued.isFromBacklog {
+		out.spillQueue(priority, len(queue)-1)
+		return
+	}
 	lagLimit := int64(limits.minLagSize + limits.lagSizePerPrefix*out.table.export.present.Len())
 	if out.isLagging || queued.batch.startByteCount-queue[0].batch.startByteCount > lagLimit {
 		// A batch that has begun is finished, so that each of its prefixes gets a turn.
@@ -302,6 +308,7 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	if out.group == nil || e.isSuspended {
 		return exportTask{}
 	}
+	out.continueTransfer()
 	out.endFinishedPresumption()
 	if out.held.Len() > 0 && !e.hold.isActive {
 		out.releaseWithdrawals()
@@ -322,7 +329,9 @@ func (out *adjRIBOut) takeTask(size int) (task exportTask) {
 	case out.chooseDirtySet(priority) != nil:
 		return exportTask{kind: taskEncode, priority: priority}
 	}
-	out.backlogs = [priorityCount]dirtySet{}
+	if !out.awaitsReselection {
+		out.backlogs = [priorityCount]dirtySet{}
+	}
 	return exportTask{}
 }
 
@@ -362,6 +371,7 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 		task.overtaken = bulk[0]
 	}
 	out.fairness.chargeChunk(&task)
+	out.recordTransferred(&task)
 	out.current, queued.takenCount, queued.superseded = *queued, task.end, nil
 	if task.end == len(queued.batch.messages)-1 {
 		out.queues[priority] = slices.Delete(out.queues[priority], 0, 1)
@@ -373,7 +383,8 @@ func (out *adjRIBOut) takeChunk(priority priority, size int) exportTask {
 func (out *adjRIBOut) chooseDirtySet(priority priority) *dirtySet {
 	own, shared := &out.backlogs[priority], &out.group.pending[priority]
 	switch {
-	case own.Len() > 0 && (shared.Len() == 0 || out.fairness.prefersBacklog[priority]):
+	case priority == priorityBulk && out.awaitsReselection:
+	case own.Len() > 0 && (shared.Len() == 0 || out.fairness.prefersBacklog[priority] || out.isFinishingTransfer(priority)):
 		return own
 	case shared.Len() > 0:
 		return shared
@@ -411,6 +422,11 @@ func (out *adjRIBOut) findUnneededPrefixes(batch *exportBatch, priority priority
 	}
 	if out.isLagging || backlog.Len() < batch.prefixCount-maxCount || !backlog.HasAll(&batch.outdated) {
 		return unneeded, false
+	}
+	if out.isFinishingTransfer(priority) {
+		if _, isShared = out.untransferred.FindMissing(&batch.prefixes, maxCount); !isShared {
+			return unneeded, false
+		}
 	}
 	return backlog.FindMissing(&batch.prefixes, maxCount)
 }

@@ -179,6 +179,9 @@ func (out *adjRIBOut) releasePostponed(ids *bitset.Sparse) {
 
 // leaveToGroup removes from the backlog of priority those of its prefixes ids that the whole group will be sent.
 func (out *adjRIBOut) leaveToGroup(priority priority, ids *bitset.Sparse) {
+	if out.isFinishingTransfer(priority) {
+		return
+	}
 	backlog := &out.backlogs[priority]
 	for sharedPriority := range priorityCount {
 		pending := &out.group.pending[sharedPriority]

@@ -194,3 +194,27 @@ func TestNewConnectionStartsAtTheLastPublication(t *testing.T) {
 		assertEqual(t, "sequence of the first watermark", watermarks[route.IPv4].Sequence, uint64(len(r.fib.getBatches())))
 	})
 }
+
+// The neighbor reads about a tenth of the table for each commit.
+func TestFirstTransferEndsDuringRepeatedCommits(t *testing.T) {
+	for name, commit := range reexportCommits {
+		t.Run(name, func(t *testing.T) {
+			runWithRouter(t, func(t *testing.T, r *testRouter) {
+				limitWriteSize(r.RIB)
+				r.announceWithDistinctAttributes(0, makePrefixes(0, reexportedCount), 2000)
+				slow := r.openBlocked(2)
+				r.sessions[2].AllowEndOfRIB(route.IPv4)
+				for round := range 25 {
+					commit(r.neighbors, config.Community(round+1))
+					runSteps(&slow.blocker, 4)
+				}
+				if counts := slow.countAtEndOfRIB; !slices.Equal(counts, []int{reexportedCount}) {
+					t.Errorf("the route counts at End-of-RIB are %v, expected %d", counts, reexportedCount)
+				}
+				slow.setBlocked(false)
+				waitUntilIdle()
+				assertEqualMaps(t, "the neighbor", slow.getRoutes(), listAdvertised(r.neighbors[2]))
+			})
+		})
+	}
+}
