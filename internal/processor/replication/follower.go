@@ -118,8 +118,7 @@ func (f *follower) run(ctx context.Context) (err error) {
 			err = f.waitForFIB()
 		}
 		if err == nil && (frameType == frameRoundEnd || frameType == frameBatchEnd && isFirstBatch) {
-			// A takeover is quick only once the selection has caught up.
-			isFirstBatch, err = false, f.Tables.GetRIB().WaitSelected(ctx)
+			isFirstBatch, err = false, f.Tables.GetRIB().WaitForQuickPromotion(ctx)
 		}
 		if err == nil && (frameType == frameCopy || frameType == frameRoundEnd || frameType == frameBatchEnd) {
 			answer.Failures = f.finishImports()

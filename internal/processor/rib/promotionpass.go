@@ -1,7 +1,10 @@
 package rib
 
 import (
+	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
@@ -13,12 +16,34 @@ import (
 // maxReroutedCount is the number of prefixes that a successor takes for the latest route changes. It covers seconds of a burst.
 const maxReroutedCount = 16384
 
+// maxOutdatedWaitTime is about the time in which a standby selects a full table that is not outdated.
+const maxOutdatedWaitTime = 500 * time.Millisecond
+
+var errIsOutdated = errors.New("a commit is being evaluated")
+
 // promotionPass is the selection for which a promotion suspends the export of one table. The selection lock guards it.
 type promotionPass struct {
 	// ids ascend.
 	ids []uint32
 	// deferredChanges holds the prefixes that are left to the reselector although a neighbor may lack their last change.
 	deferredChanges bitset.Set
+}
+
+// WaitForQuickPromotion is WaitSelected on a standby, except that it does not wait for the selection of a table that a commit has
+// outdated. That can take seconds, in which the standby would fall behind the cards' journals, and a promotion defers it anyway.
+func (r *RIB) WaitForQuickPromotion(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(maxOutdatedWaitTime, func() {
+		if r.hasOutdatedPrefixes() {
+			cancel(errIsOutdated)
+		}
+	})
+	defer timer.Stop()
+	if err := r.WaitSelected(ctx); !errors.Is(context.Cause(ctx), errIsOutdated) {
+		return err
+	}
+	return nil
 }
 
 // recordSourceChange follows a journaled change that has added the route of id, removed it or replaced its source.

@@ -218,3 +218,21 @@ func TestFirstTransferEndsDuringRepeatedCommits(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyWaitsForSelectionOnlyWithoutACommit(t *testing.T) {
+	runWithStandby(t, makePrefixes(0, 10), func(t *testing.T, _ *testRouter, s *testStandby) {
+		const selectionTime = 4 * maxOutdatedWaitTime
+		measureWait := func() time.Duration {
+			waitUntilIdle()
+			s.publisher.addBarrier(func() { time.Sleep(selectionTime) })
+			startTime := time.Now()
+			assertEqual(t, "error of WaitForQuickPromotion", s.WaitForQuickPromotion(t.Context()), nil)
+			return time.Since(startTime)
+		}
+		assertEqual(t, "wait time without a commit", measureWait(), selectionTime)
+		blockReselector(t.Context(), s.RIB)
+		reexportCommits["import"](s.neighbors, 1)
+		assertEqual(t, "wait time during a commit", measureWait(), maxOutdatedWaitTime)
+		waitUntilIdle()
+	})
+}
