@@ -35,7 +35,7 @@ after 42 ms, untraced. Most stops and cuts took 0.9 s, because the short silence
 
 **At 60 neighbors with 1M prefixes, none of six runs of 17 faults finished.** Five had reached fault 6 to 12 after 330 s. In the other, on a host that withheld CPU time,
 a neighbor still lacked a changed route 150 s after a kill. Four shorter runs showed 4 to 10 busy cores, and recoveries of 2 to 31 s after the first, so the
-router is overloaded and not blocked. That does not explain the 150 s. With 250,000 prefixes, 20 faults were invisible and took up to 2.6 s.
+router is overloaded and not blocked. The 150 s were [route changes behind a re-export](reexport.md). With 250,000 prefixes, 20 faults were invisible and took up to 2.6 s.
 Without disturbances, 18 kills at full size took 22 to 104 ms. One of those six runs lost a flow for 137 ms before its first kill, untraced.
 
 ## Handshakes
@@ -52,6 +52,13 @@ The invariant is that a connection depends on no processor until the router has 
 already sent can stand for it, and otherwise resets the connection as before.
 
 The first version left the four resets in 400 faults. By reading, the card still closed a socket whose epoch ended between the dial and the relay, and the successor
-dialed beside the handshake that it was being given. A dial that is in flight at the end of an epoch is still abandoned.
+dialed beside the handshake that it was being given. A dial that was in flight at the end of an epoch was still abandoned, although the neighbor could have accepted it.
+It now outlives the epoch, and the successor's request waits for it (`4324c55e`).
 
 The IS-IS adjacency had the same gap: a card dropped one that was Initializing when it lost its processor, although the neighbor could be Up. It now completes it.
+
+## The slow stops
+
+I suspected that `ready` was too strict a condition for the short silence timeout. It is not: it held at 36 of 38 faults. The benchmark continued a stopped
+processor as soon as the recovery had ended, about 0.1 s later. No router can tell that from a stall, so three such faults raised the timeout to 1 s for ten minutes.
+The router is unchanged. The first half of a run now keeps the processor away for 1.1 s, and the second half still has the early returns (`45e63d82`).

@@ -204,6 +204,7 @@ func TestFirstTransferEndsDuringRepeatedCommits(t *testing.T) {
 				r.announceWithDistinctAttributes(0, makePrefixes(0, reexportedCount), 2000)
 				slow := r.openBlocked(2)
 				r.sessions[2].AllowEndOfRIB(route.IPv4)
+				waitUntilIdle()
 				for round := range 25 {
 					commit(r.neighbors, config.Community(round+1))
 					runSteps(&slow.blocker, 4)
