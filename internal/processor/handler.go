@@ -20,12 +20,16 @@ import (
 
 func (n *neighbor) GetRestartFlags() session.RestartFlags {
 	cards := n.active.programmer.GetCards()
+	// The previous processor has set the F bits if it had had a session. The card would reset the connection if they were now clear.
+	keepsForwardingBits := n.hasInheritedOpen.Load() && n.active.takeover.getStatus().Graceful
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	wasUp := n.adopted.Up != route.FamilySet{}
 	flags := session.RestartFlags{Restarted: wasUp && (n.stream == nil || n.active.takeover.isInProgress())}
 	if cards[n.link.card].LossCount == 0 && !failpoint.IsEnabled("open-without-forwarding-state") {
-		flags.Forwarding = n.adopted.Up
+		if flags.Forwarding = n.adopted.Up; keepsForwardingBits {
+			flags.Forwarding = route.NewFamilySet(route.Families[:]...)
+		}
 	}
 	if n.link.isLoopback {
 		flags.Forwarding = n.getLoopbackForwarding()

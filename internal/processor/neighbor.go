@@ -46,6 +46,8 @@ type neighbor struct {
 	outdatedHash atomic.Uint64
 	// lacksRestartBit is set if the OPEN of the last connection came from an earlier processor, and had no R bit.
 	lacksRestartBit atomic.Bool
+	// hasInheritedOpen is set once a card has offered such a connection.
+	hasInheritedOpen atomic.Bool
 	// hasAdoptedPaths lists the families whose paths the takeover has kept as stale ones.
 	hasAdoptedPaths route.FamilySet
 	// sweeps is nil, or is closed when the last goroutine of finishSweep ends.

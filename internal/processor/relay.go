@@ -31,6 +31,9 @@ func (p *processor) acceptRelay(connection net.Conn, from fabric.Member) {
 		return
 	}
 	neighbor.waitForBFDFailures(neighbor.active.ctx, request.BFDFailureCount)
+	if request.LacksRestartBit {
+		neighbor.hasInheritedOpen.Store(true)
+	}
 	status := cardlink.RelayStatus{ID: request.ID, LacksRestartBit: request.LacksRestartBit}
 	relay := cardlink.NewRelayConn(connection, p.endpoint, from, request, status)
 	neighbor.closeAfterMove(relay)
