@@ -55,6 +55,10 @@ The first version left the four resets in 400 faults. By reading, the card still
 dialed beside the handshake that it was being given. A dial that was in flight at the end of an epoch was still abandoned, although the neighbor could have accepted it.
 It now outlives the epoch, and the successor's request waits for it (`4324c55e`).
 
+That was not the repeated handshake of the 1,002 faults, though. A trace of each reset by a card found another in 125 faults: a processor sets the F bits once it
+has had a session with the neighbor, and its successor did not if that session was down. The card then took the two OPENs for a contradiction. The successor now keeps the bits
+(`TestCrashAfterRouterOpen`).
+
 The IS-IS adjacency had the same gap: a card dropped one that was Initializing when it lost its processor, although the neighbor could be Up. It now completes it.
 
 ## The slow stops
@@ -62,3 +66,8 @@ The IS-IS adjacency had the same gap: a card dropped one that was Initializing w
 I suspected that `ready` was too strict a condition for the short silence timeout. It is not: it held at 36 of 38 faults. The benchmark continued a stopped
 processor as soon as the recovery had ended, about 0.1 s later. No router can tell that from a stall, so three such faults raised the timeout to 1 s for ten minutes.
 The router is unchanged. The first half of a run now keeps the processor away for 1.1 s, and the second half still has the early returns (`45e63d82`).
+
+## Still visible
+
+A session whose paths the standby lacks is reset. After a new standby has copied the stable sessions, that still holds for a neighbor that restarts during
+its copy, for about 0.2 s on a small table. One of 225 faults hit that. A successor could continue such a connection and send a ROUTE-REFRESH. That was not built.
