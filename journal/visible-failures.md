@@ -55,7 +55,7 @@ The first version left the four resets in 400 faults. By reading, the card still
 dialed beside the handshake that it was being given. A dial that was in flight at the end of an epoch was still abandoned, although the neighbor could have accepted it.
 It now outlives the epoch, and the successor's request waits for it (`4324c55e`).
 
-That was not the repeated handshake of the 1,002 faults, though. A trace of each reset by a card found another in 125 faults: a processor sets the F bits once it
+That was probably not the repeated handshake of the 1,002 faults, though. A trace of each reset by a card found five more in 350 faults, with one cause: a processor sets the F bits once it
 has had a session with the neighbor, and its successor did not if that session was down. The card then took the two OPENs for a contradiction. The successor now keeps the bits
 (`TestCrashAfterRouterOpen`).
 
@@ -70,4 +70,4 @@ The router is unchanged. The first half of a run now keeps the processor away fo
 ## Still visible
 
 A session whose paths the standby lacks is reset. After a new standby has copied the stable sessions, that still holds for a neighbor that restarts during
-its copy, for about 0.2 s on a small table. One of 225 faults hit that. A successor could continue such a connection and send a ROUTE-REFRESH. That was not built.
+its copy, for about 0.2 s on a small table. One of those 350 faults hit that. A successor could continue such a connection and send a ROUTE-REFRESH. That was not built.
