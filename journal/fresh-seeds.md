@@ -32,3 +32,37 @@ These were seen once each, and are open. A seed replays only at its commit.
 | 306269, before `0d16c316` | In a crash loop beside a paused card, a backup on that card's dead port outlived its deadline. |
 
 Seven needless withdrawals from before the fixes were not traced one by one.
+
+## With the backbone's events, and without exclusions
+
+| Seeds | Commits | Script | Count | Violations |
+| --- | --- | --- | --- | --- |
+| From 400,001 | `e1713764`, with all events | Default | Over 1,600 | 4 |
+| 410,001 to 422,250, and 602,251 to 606,000 | Just before `693f3b34` to `926c1f44` | Default | 16,000 | 9 |
+| 600,001 to 602,250, and 606,001 to 609,750 | The same | `-event` with a late card, a starved processor, a port failure or a crash loop | 6,000 | 10 |
+
+A frequent event finds its own faults much sooner: one that the default script showed once appeared 3 times in 750 seeds.
+
+| Seed | Fault in the router | Fix |
+| --- | --- | --- |
+| 400597 | A router was `ready` on the acknowledgements of a standby's previous process, whose socket had not closed. | The stream ends with that process (`693f3b34`). |
+| 600801, 605962 and three more | A neighbor was sent the withdrawal of an IS-IS prefix: from a late card's batches, or from the standby's journal. | Neither counts such an entry as advertised (`693f3b34`, `847f12ef`). |
+| 412315 | An anchor that had restarted did not know the connection, which passed for a close by the neighbor. | The card says that it is unknown (`d9ae4bf1`). |
+| 603684 | A card applied an earlier assignment of anchors after a session had started on it, and reset that. | The handshake waits for the assignment (`9c39877f`). |
+| 417151 | A crash between a neighbor's return and its stale marks made the successor demand the F bit. | The session's state records the return (`847f12ef`). |
+| 418474, like 305186 | A router without established sessions was `ready` during their handshakes. | Those count (`d55d5281`). |
+| 419187, like 306269 | A paused card read a recovery deadline late, and then supplied the successor's FIB. | It adopts the other cards' (`926c1f44`). |
+| 602040 | A neighbor on a late card had just reconnected, and its session restarted. | [Open](late-card-frozen-prefixes.md) |
+
+| Seed | Fault in a check |
+| --- | --- |
+| 401071 and two more | A card repeats a query until a later End-of-RIB counts as read, which takes longer than a seed. The model expected that at convergence. |
+| 410090, 606858 and one more | The loss of a loopback neighbor's next hop hides its stale paths, and ends neither them nor the wait for its End-of-RIB. The model deleted them. |
+| 416037 | A read that began before a rollback returned after its processor's pause, and was judged by its end. |
+| 421144 | An anchor that was cut off reaches its deadline before the other cards. |
+| 609304 and one more | A neighbor's restart timer starts only when its connection on a paused anchor is replaced. |
+| 609606 | An epoch of 14 ms fell between two samples of a card. |
+
+Most fixes change the course of every seed, so only 419187 and the seed of the freeze's End-of-RIB were replayed with theirs. The others were traced, and have not recurred.
+
+**Cost of a seed.** The lookup of a port's name took 17% of the CPU time, and the names of a lock's callers 10%. Twenty seeds went from 9.1 to 6.7 s (`6a666873`, one run each).

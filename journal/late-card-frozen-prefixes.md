@@ -32,6 +32,9 @@ A card's journal now records the stream, whatever the card removes by itself. A 
 | 1 | A new connection on the late card was sent a route from before the late input. | It waits for that input, like a continued one. |
 | 1 | The furthest card had expired routes, and answered in time. Every session restarted. | The successor reads the next card. |
 
+**Wrong guess.** Any sweep of the neighbor ended the freeze, as it must after a connection has ended without its input. But the late input can itself contain End-of-RIB,
+and the rest was then selected step by step. We had hidden that by widening a permission of the simulator. An independent reviewer, a model, found both (`df868790`).
+
 We considered advertising nothing that only one card holds. That removes the first row as well, but lets slow cards delay the neighbors of a
 healthy one, and moves the fault to two late cards.
 
@@ -40,5 +43,6 @@ healthy one, and moves the fault to two late cards.
 **Limits.** A frozen prefix is selected anyway if its source expires or is removed, its port goes down, or a commit reaches a prefix that froze after the promotion.
 If the connection ends without its input, only the neighbor's own entries stay frozen, and its other paths are stale ones like any.
 A neighbor on the late card whose previous connection ended after the standby's last batch restarts, because nothing reads that input later.
+The simulator reports that as `closed-connection`, in 1 of about 5,000 seeds with this event. A close record with the input offset would spare most of those sessions.
 
 **Tests.** `rib.TestReplacedLatePathDoesNotReturn`, `rib.TestAbandonedLateInputKeepsOnlyItsOwnEntries`, and `go run ./test/simulator -event crash-beside-late-card`.

@@ -50,6 +50,9 @@ func (c *cardMember) setView(view redundancy.View) {
 	if c.view = view; c.isDead {
 		return
 	}
+	if view.ProcessorLive {
+		c.processorLossTimes[c.slot] = 0 // An epoch can end between two samples.
+	}
 	if view.Epoch != previous.Epoch {
 		for prefix, installed := range c.entries {
 			c.model.Pin(prefix, installed.best)
