@@ -56,3 +56,24 @@ The old judgment was wrong as a test of the router: it failed a correct one whos
 
 **It cannot be exactly as strict.** A router's own delay passes in a run in which the hypervisor stops one of that probe's cards for half of it, and at most 50 ms remain.
 A router cannot bring that about, so its fault fails the other runs.
+
+## A reconnected neighbor on a late card
+
+`d9ae4bf1` let the simulator excuse the loss of every session and path if one neighbor on the late card had just reconnected. **That hid a fault of the router.**
+With the earlier rule, seed 152 of 600 with `-event crash-beside-late-card` failed at `9a9897ad`: an End-of-RIB within the late input released the frozen prefixes, and an outdated
+withdrawal removed two live routes for 2 ms. `df868790` fixes the router and restores the rule.
+
+## The others
+
+| Change | Decision | Reason |
+| --- | --- | --- |
+| The upgrade's fault test accepts a graceful restart if the successor dies in a planned switchover | **Weaker than its first version** | The expectation was lowered after it failed, and [the router's limit stays](whole-router-upgrade.md). No earlier test covered that instant. Loss and adjacencies are still checked. |
+| A mutual restart excuses withdrawals before End-of-RIB for the rest of a seed | Kept | The old rule ended at convergence, but a card repeats a withdrawal until the neighbor must have read it. |
+| The simulator judges a late rollback by the start of the read | Kept | A paused processor can return an old result late. A late rollback gains one read. |
+| Three permissions for loopback neighbors in the simulator | Kept | Each concerns one neighbor whose own link or anchor has failed. Those events did not run by default before, and three excluded bugs are gone. |
+| `bench deployed` holds the first half of its pauses and cuts for over a second | Kept | Those faults now meet the shortest silence timeout. The second half still has early returns. |
+| The RPKI benchmark waits for an idle standby | Kept | It is new, and [the slower case is reported](daily-jobs.md). |
+| A backbone with a carrier's policy starts without routes | Kept | The faults and their limits are the same, and routers still rejoin it under load. Its `cold_start_seconds` is not comparable with earlier figures. |
+| Markers replace the router's own recovery time | Repaired by `e8dc59d0` | Without a usable marker, a takeover counted as recovered at once. It now counts as unobserved. |
+| `TestIntervalsFollowTheBacklog` runs on a shared machine, and a default route that is only advertised has no port | Kept | The behavior changed on purpose, and each has a new test. |
+| The tests of protocol versions, of `nsfr upgrade` and of three machines | Stricter | They now cover the cards and ranges of versions. |
