@@ -68,3 +68,7 @@ The worst on two CPUs was 566 ms in a later run.
   takes the card for lost during one round trip.
 - The state must be sent and imported in 1 s. Withdrawal logs of hundreds of megabytes would make the handover fail, and the card go on.
 - The simulator has no handover, because its cards have no descriptors.
+- Two failures are unexplained. Both were in builds whose fast path is a locked thread, before the fix of `Accept`. With `-race`, a successor's peer
+  got no reply to its probes for 1 s, and 19 packets were lost. With `-tags nodetach`, a session was reset with `port is down`, and the logs were not kept.
+  I suspected a real-time thread that spins in the runtime, but sampling found none. With `nodetach`, 576 handovers have passed since the fix, and neither failure recurred in about 550 attempts without it.
+  The release build has shown neither.
