@@ -11,6 +11,8 @@ const (
 	minReplacedCount = 64
 	// minUnusedCount is the least number of new unused prefixes that starts a reclamation.
 	minUnusedCount = 16
+	// promotionRecordCount exceeds the Loc-RIB records that the first pass of a promotion adds during a burst.
+	promotionRecordCount = 8192
 )
 
 // needsCompaction bounds the garbage of an attribute store to about an eighth
@@ -30,6 +32,7 @@ func (t *table) getReclamationThreshold() int { return minUnusedCount + t.index.
 
 // reclaimMemory frees Loc-RIB attributes and prefix IDs. It runs between passes.
 func (t *table) reclaimMemory() {
+	defer t.reservePromotionRecords()
 	if t.inheritedEntries.Len() > 0 && !t.isPromoting && t.unresolvedCount == 0 && t.outdated.Len() == 0 {
 		t.inheritedEntries.Release()
 	}
@@ -60,6 +63,15 @@ func (t *table) reclaimMemory() {
 		t.index.ReleaseRetired()
 		t.reclaimPrefixes()
 		t.releaseFreeIDs()
+	}
+}
+
+// reservePromotionRecords makes a standby enlarge the hash table of its records early. That takes 9 ms for a full table.
+func (t *table) reservePromotionRecords() {
+	if t.mirror != nil && t.attributes.Len() >= promotionRecordCount && !t.rib.expectsPromotion() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.attributes.Reserve(promotionRecordCount)
 	}
 }
 

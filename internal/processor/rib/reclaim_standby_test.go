@@ -32,3 +32,19 @@ func TestStandbyWithoutAnActiveProcessorLeavesReclamationUntilAfterItsPromotion(
 		})
 	}
 }
+
+func TestStandbyKeepsRoomForTheRecordsOfAPromotion(t *testing.T) {
+	const stepSize = promotionRecordCount / 2
+	runWithStandby(t, makePrefixes(0, 1), func(t *testing.T, _ *testRouter, s *testStandby) {
+		path, records := makePath(0, 1), &s.tables[route.IPv4].attributes
+		for index, prefix := range makePrefixes(0, 8*stepSize) {
+			path.communities = []uint32{uint32(index)}
+			s.sessions[0].announce(t, path, prefix)
+			if count := index + 1; count%stepSize == 0 && count >= promotionRecordCount {
+				waitUntilIdle()
+				assertAtMost(t, "count of announced sets", count, records.Len())
+				assertEqual(t, "result of Reserve", records.Reserve(promotionRecordCount), false)
+			}
+		}
+	})
+}

@@ -373,6 +373,13 @@ func (s *Store) appendData(value []byte) uint32 {
 	return offset
 }
 
+// Reserve spares the next addedCount strings a rebuild of the hash table, and reports whether it has rebuilt that itself.
+func (s *Store) Reserve(addedCount int) (hasRebuilt bool) {
+	bucketCount := s.buckets.Len()
+	s.reserveBuckets(addedCount)
+	return s.buckets.Len() != bucketCount
+}
+
 // reserveBuckets rebuilds the hash table unless it has room for addedCount more strings.
 func (s *Store) reserveBuckets(addedCount int) {
 	required := (s.Len() + addedCount) / maxBucketLoad
