@@ -115,6 +115,9 @@ func (p *processor) startActive(a *active) error {
 		return err
 	}
 	a.takeover.recordEvent(api.EventFIBReadBack)
+	if inherited.snapshot.Position.Epoch.IsZero() {
+		a.replication.BeginColdStart(a.rib.IsImportSaturated)
+	}
 	a.igp = newIGP(a)
 	lostHistories := a.findLostHistories(inherited)
 

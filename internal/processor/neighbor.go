@@ -33,8 +33,6 @@ type neighbor struct {
 	adopted session.Adoption
 	// continued is nil unless its connection was continued.
 	continued *replication.Continued
-	// isColdStart is set if the epoch has begun with this neighbor and without a FIB.
-	isColdStart bool
 	// inheritedLimit is the previous processor's fib.Neighbor.MaximumPrefixes. The directory keeps it until enforceUnresolvedLimits.
 	inheritedLimit config.PrefixLimits
 	// importTime is the inherited SuspectDeadline.
@@ -115,7 +113,6 @@ func (a *active) newNeighbor(current *layout, configured *config.Neighbor, link 
 	}
 	n.adoptRetained(inherited.retained[n.address])
 	n.resumeSweeps(inherited.snapshot.Directory.Neighbors[n.source].Swept)
-	n.isColdStart = a.topology.Load() == nil && inherited.snapshot.Position.Epoch.IsZero()
 	n.startLog(inherited.retained[n.address])
 	return n
 }

@@ -16,9 +16,6 @@ func (n *neighbor) startLog(retained *retainedNeighbor) {
 	options := replication.LogOptions{
 		Neighbor: n.address, Routes: n.routes, Continued: n.continued, Publish: func() { n.publishEntry(func(*fib.Neighbor) {}) },
 	}
-	if n.isColdStart {
-		options.IsImportSaturated = n.active.rib.IsImportSaturated
-	}
 	if retained != nil && retained.Routes == n.routes {
 		options.Retained = &retained.Retained
 	}

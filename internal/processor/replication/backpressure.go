@@ -25,7 +25,7 @@ func (l *Log) WaitForStandby(size int, cancelled <-chan struct{}) {
 	for {
 		s.mutex.Lock()
 		l.isImportingBulk = size >= bulkInputSize
-		l.postponeFirstTransfer()
+		l.postponeStandby()
 		timeout, batchTaken := l.getBackpressureTimeout(), s.batchTaken
 		s.mutex.Unlock()
 		if timeout <= 0 {

@@ -1,68 +1,84 @@
 package replication
 
 import (
+	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-// startColdActive returns a processor after a cold start, whose standby follows an established connection.
-func startColdActive(t *testing.T, isSaturated *bool) *testActive {
-	a := newTestActive(t.Context(), t)
-	a.log.Remove()
-	a.log = a.log.sender.AddLog(LogOptions{
-		Neighbor: testAddress, Routes: a.routes, Publish: a.publish, IsImportSaturated: func() bool { return *isSaturated },
-	})
-	a.log.SetRouteState(RoutesRecovered)
+// coldActive is a processor after a cold start, whose import is saturated and whose standby follows a connection.
+type coldActive struct {
+	*testActive
+	isSaturated atomic.Bool
+	feedContext context.Context
+}
+
+func startColdActive(t *testing.T) *coldActive {
+	a := &coldActive{testActive: newTestActive(t.Context(), t)}
+	a.isSaturated.Store(true)
+	a.feed.BeginColdStart(a.isSaturated.Load)
+	a.feedContext, a.feed.cancelFeed = context.WithCancel(t.Context())
 	a.connect()
 	a.receive(encodeRandomUpdate(rand.New(rand.NewPCG(1, 1))))
 	return a
 }
 
-// exceedHighWaterMark returns how long the import has waited for the standby.
-func (a *testActive) exceedHighWaterMark() time.Duration {
-	startTime := time.Now()
-	a.input.Offset += highWaterMark
-	a.log.RecordInput(make([]byte, highWaterMark), a.input)
+func (a *coldActive) importBytes(size int) {
+	a.input.Offset += uint64(size)
+	a.log.RecordInput(make([]byte, size), a.input)
 	a.log.WaitForStandby(bulkInputSize, nil)
-	a.log.RecordInput(nil, a.input)
-	return time.Since(startTime)
 }
 
-func TestSaturatedColdStartIsCopiedAfterwards(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		isSaturated := true
-		a := startColdActive(t, &isSaturated)
-		if waited := a.exceedHighWaterMark(); waited != 0 || a.log.explainCopy() == "" {
-			t.Fatalf("the import has waited %s with the reason %q, expected no wait and a reason", waited, a.log.explainCopy())
-		}
-		a.input.EndOfRIB = testNegotiated.Families
-		a.log.RecordInput(nil, a.input)
-		for _, expectedCount := range []int{0, 1} {
-			a.takeBatch(t, a.sequence) // It has the flush.
-			if count := len(a.takeBatch(t, a.sequence).candidates); count != expectedCount {
-				t.Errorf("with isSaturated %t the batch has %d candidates, expected %d", isSaturated, count, expectedCount)
+func TestStandbyReturnsWithNewTablesAfterASaturatedColdStart(t *testing.T) {
+	for _, saturationTime := range []time.Duration{time.Second, 2 * coldStartDuration} {
+		synctest.Test(t, func(t *testing.T) {
+			a, startTime := startColdActive(t), time.Now()
+			if a.importBytes(minLargeTransferSize); a.feedContext.Err() == nil {
+				t.Fatal("the feed continues, expected its end")
 			}
-			isSaturated = false
-		}
-	})
+			a.feed.hasMirror = true
+			a.feed.awaitStandby()
+			defer time.AfterFunc(saturationTime, func() { a.isSaturated.Store(false) }).Stop()
+			err, expected := a.feed.waitForColdStart(t.Context()), min(saturationTime, coldStartDuration)
+			if waited := time.Since(startTime); err != nil || waited < expected || waited > expected+coldStartPollInterval {
+				t.Errorf("the standby has waited %s with error %v, expected %s", waited, err, expected)
+			}
+			if a.feed.connectStandby(request{Mirror: &position{}}).KeepsTables || a.log.state != stateAbsent {
+				t.Errorf("the standby keeps its tables or the log, whose state is %d", a.log.state)
+			}
+			a.isSaturated.Store(true)
+			a.feedContext, a.feed.cancelFeed = context.WithCancel(t.Context())
+			if a.importBytes(minLargeTransferSize); a.feedContext.Err() != nil {
+				t.Error("a second saturation has ended the feed")
+			}
+		})
+	}
 }
 
 func TestOtherTransfersStayProtected(t *testing.T) {
-	for name, prepare := range map[string]func(a *testActive, isSaturated *bool){
-		"free cores":           func(_ *testActive, isSaturated *bool) { *isSaturated = false },
-		"after End-of-RIB":     func(a *testActive, _ *bool) { a.input.EndOfRIB = testNegotiated.Families },
-		"after the cold start": func(*testActive, *bool) { time.Sleep(coldStartDuration) },
+	for name, transfer := range map[string]func(a *coldActive){
+		"a small table": func(a *coldActive) { a.importBytes(minLargeTransferSize / 2) },
+		"free cores": func(a *coldActive) {
+			a.isSaturated.Store(false)
+			a.importBytes(minLargeTransferSize)
+		},
+		"after End-of-RIB": func(a *coldActive) {
+			a.input.EndOfRIB = testNegotiated.Families
+			a.importBytes(minLargeTransferSize)
+		},
+		"after the cold start": func(a *coldActive) {
+			time.Sleep(coldStartDuration)
+			a.importBytes(minLargeTransferSize)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				isSaturated := true
-				a := startColdActive(t, &isSaturated)
-				a.takeBatch(t, a.sequence)
-				prepare(a, &isSaturated)
-				if waited := a.exceedHighWaterMark(); waited == 0 || a.log.state != stateHeld {
-					t.Errorf("the import has waited %s and left the state %d, expected a wait and stateHeld", waited, a.log.state)
+				a := startColdActive(t)
+				if transfer(a); a.feedContext.Err() != nil || a.log.state != stateHeld {
+					t.Errorf("the feed has error %v and the log state %d, expected none and stateHeld", a.feedContext.Err(), a.log.state)
 				}
 			})
 		})

@@ -15,11 +15,6 @@ const (
 
 	// A log that was dropped waits for a doubling delay before its next copy.
 	minRetryDelay, maxRetryDelay = 250 * time.Millisecond, 30 * time.Second
-
-	// coldStartDuration bounds the time after a cold start in which the standby leaves the cores to the first table transfers.
-	coldStartDuration = time.Minute
-	// minPostponedTransferSize is the input from which that applies to a connection: about 30,000 routes.
-	minPostponedTransferSize = 512 << 10
 )
 
 type logState uint8
@@ -39,9 +34,6 @@ type copyState struct {
 	state           logState
 	lastBulkTime    time.Time
 	isImportingBulk bool
-	// isImportSaturated is that of LogOptions, and is called only before coldStartDeadline.
-	isImportSaturated func() bool
-	coldStartDeadline time.Time
 
 	dropReason string
 	retryTime  time.Time
@@ -79,26 +71,7 @@ func (l *Log) isCopyDue() bool {
 	wouldOverflow := l.dropReason != "" && l.head.Input.EndOfRIB != l.head.Negotiated.Families && time.Since(l.retryTime) < maxRetryDelay
 	awaitsTransfer := l.head.IsEstablished && hasBulkInput && (l.routeState == RoutesAdopted && !l.mayContinue() || wouldOverflow)
 	return l.canStart() && !awaitsTransfer && l.installedCount == l.head.RecordCount && !time.Now().Before(l.retryTime) &&
-		!slices.Contains(l.sender.flushed, l.head.Log) && !l.isColdStartSaturated()
-}
-
-// isColdStartSaturated reports whether a standby that followed the table transfers would slow a router that has yet to learn its
-// routes. It would repeat their import on the same cores, whereas one copy afterwards costs a quarter of that (journal/cold-start.md).
-func (l *Log) isColdStartSaturated() bool {
-	return time.Now().Before(l.coldStartDeadline) && l.isImportSaturated()
-}
-
-// postponeFirstTransfer leaves a large first table to a copy if isColdStartSaturated.
-func (l *Log) postponeFirstTransfer() {
-	isInLargeTransfer := l.head.Input.Offset >= minPostponedTransferSize && l.head.Input.EndOfRIB != l.head.Negotiated.Families
-	if l.state == stateAbsent || !isInLargeTransfer || !l.isColdStartSaturated() {
-		return
-	}
-	if _, hasStale := l.hasPaths(); !hasStale {
-		l.queueFlush()
-		l.forget()
-		l.dropReason = "the standby copies its routes after the table transfers of the cold start"
-	}
+		!slices.Contains(l.sender.flushed, l.head.Log)
 }
 
 // forget stops the backlog. The standby keeps its paths and their position.

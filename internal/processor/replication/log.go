@@ -59,8 +59,6 @@ type LogOptions struct {
 	Routes   *rib.Neighbor
 	// Publish puts the result of Describe into the cards' directory, and calls SetPublished.
 	Publish func()
-	// IsImportSaturated is that of the RIB if the epoch has begun without a FIB and with this neighbor, and otherwise nil.
-	IsImportSaturated func() bool
 	// At most one of these is set, by a takeover. The processor that had a continued
 	// connection may return as the standby with its paths.
 	Continued *Continued
@@ -73,9 +71,6 @@ func (s *Sender) AddLog(options LogOptions) *Log {
 	defer s.mutex.Unlock()
 	s.lastLogID++
 	l := &Log{sender: s, routes: options.Routes, publish: options.Publish, head: Description{Neighbor: options.Neighbor, Log: s.lastLogID}}
-	if options.IsImportSaturated != nil {
-		l.isImportSaturated, l.coldStartDeadline = options.IsImportSaturated, time.Now().Add(coldStartDuration)
-	}
 	if options.Retained != nil {
 		l.head.LastNegotiated = options.Retained.LastNegotiated
 	}

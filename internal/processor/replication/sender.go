@@ -66,6 +66,7 @@ type Sender struct {
 	cancelFeed context.CancelFunc
 	// resumeTimer runs while no feed does.
 	resumeTimer *time.Timer
+	coldStart   coldStart
 
 	// The remaining fields describe the standby, and are zero without one.
 	// hasStandby outlasts isConnected by resumeTimeout.
@@ -167,6 +168,9 @@ func (s *Sender) serve(connection net.Conn, received request) error {
 	}
 	s.feedMutex.Lock()
 	defer s.feedMutex.Unlock()
+	if err := s.waitForColdStart(ctx); err != nil {
+		return err
+	}
 	defer s.awaitStandby()
 	err := newFeed(s, connection).run(ctx, received)
 	if s.ctx.Err() == nil {
