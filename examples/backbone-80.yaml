@@ -67,5 +67,5 @@ steps:
 expect:
   held: [P1, P2, P3, P4, P5, BFD, IGP]
   measurements:
-    recovery_seconds: {max: 0.25, mode: nonstop-routing}
+    observed_recovery_seconds: {max: 0.25, mode: nonstop-routing}
     unobserved_takeover_count: {max: 0}

@@ -13,7 +13,7 @@ import (
 	"nsfr/internal/lab/topology"
 )
 
-// The cost model. journal/fleet-density.md and journal/stuck-process-faults.md have the measurements behind it.
+// The cost model. journal/fleet-density.md, journal/stuck-process-faults.md and journal/backbone-of-120.md have its measurements.
 const (
 	bytesPerProcess = 4 << 20
 	// bytesPerCardPrefix is one FIB entry, bytesPerRouterPrefix a loaded processor's
