@@ -66,3 +66,8 @@ A frequent event finds its own faults much sooner: one that the default script s
 Most fixes change the course of every seed, so only 419187 and the seed of the freeze's End-of-RIB were replayed with theirs. The others were traced, and have not recurred.
 
 **Cost of a seed.** The lookup of a port's name took 17% of the CPU time, and the names of a lock's callers 10%. Twenty seeds went from 9.1 to 6.7 s (`6a666873`, one run each).
+
+On `df868790`, the seeds 422,251 to 423,500 and 700,001 to 701,500 had no violation.
+
+**Open.** Seed 2437 once ended in a `crash`. Its goroutines suggest that the watchdog stopped a starved standby that took 10 s to leave a dead processor's epoch.
+The watchdog cannot see a simulated shortage, and `starveProcessor` allows for that only on the active processor.
