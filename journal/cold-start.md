@@ -1,7 +1,7 @@
-# Why a cold start takes twice as long as in release 0.5.0
+# Why a cold start took twice as long as in release 0.5.0
 
 **Problem.** With 60 neighbors of 1M prefixes on 8 cores, the last UPDATE left after 9.7 to 12.7 s, against 4.8 to 5.6 s. A model
-traced it. **It is not fixed.**
+traced it. [A second attempt](#the-second-attempt) has removed most of the loss: 6.8 to 9.2 s instead of 10.0 to 15.6 s.
 
 ## Cause
 
@@ -25,3 +25,24 @@ The waiting itself, which I suspected first, is not the loss: the cores are busy
 
 What remains untried is to send the standby each set's class with the input, which would save it the policy (2.8 core-seconds), and
 to collect garbage less often during transfers (about 6.5 core-seconds on both processors, write barriers included).
+
+## The second attempt
+
+`cold_start_seconds` of `nsfr bench switchover`. On the quiet guest, each row alternated with `e1713764`, three times each. On the busy one, release 0.5.0 took 5.7 s in one run.
+
+| Design | Quiet guest, s | Busy guest, s | Verdict |
+| --- | --- | --- | --- |
+| Before (`e1713764`) | 10.0 to 16.1 in nine runs | 10.0 | |
+| The standby always follows. While import is saturated, further paths wait for their selection (`27a97bda`). | 11.7, 12.2, 16.4 | 9.1, 10.4 | No gain by itself |
+| Also: the standby drops the log of a transfer that has to wait for it | | 8.4, 8.7. Without the waiting paths 8.3, 8.9. | It still followed part of the logs. |
+| Also: it drops every large first table, and import counts as saturated while a pass throttles it (`91b30c7c`) | 6.4, 6.7, 7.3 | 7.3, 8.0. Without the waiting paths 7.8, 8.0. | It slowed every later standby. |
+| Instead: the standby's stream ends, and it returns with new tables (`b4a375a3`) | 6.8, 7.4, 9.2 | 6.6, 8.0, 10.5 | **Chosen** |
+
+- **The race** is confirmed. A standby was served only after the first selection, up to 1 s late. It then copied tables that were still arriving, followed them, overflowed and copied them again.
+- **The waiting paths** save about 1.6 core-s of selection and 1.0 on the cards (two profiles with them, one without), which is within the noise of the elapsed time. My first test
+  of saturation, that no core is free, seldom held: a long pass withholds credit, so the cores are free while 60 streams wait.
+- **Prefix IDs.** A standby that mirrors the FIB without importing numbers the prefixes in the order of the FIB batches, which are sorted by address. Copies pass that order on.
+  A new standby then took 1.23 to 1.42 s against 1.01 to 1.26 s, in the runs whose host withheld no CPU time. I inferred the cause from the longer copy and selection. New tables removed the difference.
+- **The price.** No session is protected during those seconds, and the router is not `ready`. The first kill afterwards left 1,900 to 2,091 MiB, against 1,759 to 1,842. The third left the usual amount. That was not traced.
+
+The rest of the gap to 0.5.0 is not bisected. The cards apply FIB changes for 6 core-s against 4, and collections take 2.2 core-s. The last two tables can overflow during the copy, which then has a second round.

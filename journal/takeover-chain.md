@@ -108,3 +108,58 @@ In the order of the expected gain:
 `rib/promote_cost_test.go` promotes a standby with 10 and 160 neighbors, and with 2,000 and 32,000 prefixes, in virtual time. It permits one pass, two batches,
 one encoding of each changed prefix, one write and 40 allocations for each neighbor, and few allocations for the unchanged prefixes.
 The sessions and the cards have no such count, except that `cardlink` tests that equal settings are not sent again.
+
+## A second attempt
+
+A model traced 14 kills with timestamps in 55 functions, and profiled about 25. **Every target is still missed.** It removed three causes of slow kills, and left the typical one as it was.
+The runs skipped the table dumps and stopped before the checker. No session reconnected with nonstop routing.
+
+| `nsfr bench switchover` | Before (`e1713764`) | After | Target |
+| --- | --- | --- | --- |
+| Quiet guest, 21 kills each, alternately, with the changes of `b4a375a3` | 27 to 48 ms, median 35 | 21 to 50 ms, median 32 | 15 |
+| The same, an earlier series up to `30a7c1a2` | 23 to 41 ms, median 33 | 18 to 45 ms, median 34 | |
+| A new standby, in the first of these | 1.06 to 1.62 s | 1.05 to 1.37 s | 1 |
+| Busy guest from here on: 500 neighbors, and a new standby | 174 and 359 ms; 2.9 s | 236 to 266 ms; 2.7 to 3.2 s | 100; 2 |
+| 1,000 neighbors, one kill | | 467 ms and 3.9 core-s, twice those of 500; 4.2 s | |
+| Slow neighbors | | 46 and 48 ms | 25 |
+| SIGSTOP | | 57, 70 and 233 ms. The last had its epoch after 186 ms, for an unknown reason. | 60 |
+| Graceful restart alone | 1.87 and 2.04 s | 1.96 to 2.26 s in four kills | 1.5 |
+
+### Why slow kills were slow
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The host withholds CPU time. | Kills of 91 to 256 ms lacked 136 to 1,032 ms of samples on the 8 CPUs. Those below 50 ms lacked at most 21. | None is possible. |
+| The standby is reclaiming prefix IDs. | With 500 neighbors it held its locks for 65 ms, and the takeover began after 74 ms instead of 13. | It gives up when the epoch ends (`e8b47e07`). |
+| The hash table of the Loc-RIB's records doubles in the first pass. | 9 ms under a mutex in a kill of 62 ms, and once with 500 neighbors | The standby keeps room for 8,192 records (`30a7c1a2`). |
+| The change of GOGC waits for a running collection. | Read in the code, not seen in a trace | It runs in the background (`e1fed9db`). |
+| A card's `close` waits in the kernel's page allocator while the dead process frees its memory. | 10 ms with 5 idle cores, once | None |
+
+`e1fed9db` also removes these costs. They were not timed apart, and together they are within the noise.
+
+| Cost | Core-ms before |
+| --- | --- |
+| Samples of the heap profiler, in code that had not run yet | 3.7 |
+| Clearing new export buffers, 500 neighbors on 2 cores | 65 |
+| Mispredicted searches of short sets, 500 neighbors | Over 10 |
+| Counting all AS numbers for each added neighbor, which was quadratic | 13 for 500, on a new standby |
+| Comparing and evaluating the first export on one core | 3.3, which are now parallel |
+| The next standby's mirror during a graceful restart. It now waits up to 3 s. | 800. No gain showed. |
+
+### What stands in the way
+
+The fastest traced kill took 21 ms: the election 3.8, the continuation and the tail 3.6, the promotion 2.2, the first pass 2.8, the cards and the encoding 4.5, and the export 4.1.
+After the first 10 ms, the dead process and the probes each take a core, and about 100 core-ms remain for the other six. No function has more than 3% of the total.
+**None of the three proposals above was built.** Their gains are estimates from these profiles.
+
+| Proposal | Removes | Gain with 60, and 500 neighbors |
+| --- | --- | --- |
+| A card copies one export | The processor's copy and write and the card's read: 13 core-ms, and 100. The card adds a copy, and each neighbor's record of its prefixes stays. | 1.5 ms, and 15 |
+| Requests with the election | Little: the tail waits for the slowest card's vote and summary anyway. | 1.5 ms, and 10 |
+| The tail with the summary | One round trip | 0.7 ms, and 5 |
+| A resident reserve of heap | 8 to 15 core-ms of page faults, for 14 MB or more | 1 ms |
+| No second publication until the first is written | 50 to 140 writes. It delays the outage's later changes, which the benchmark does not time. | 3 ms |
+
+All of them together would leave about 25 ms in the median. With 500 neighbors the kill takes 1.7 core-s, of which the dead process has 0.18 and probes and BFD 0.19.
+A new standby takes 7.6 core-s, 2.5 of them for the steady load. Its next step is to start the paths without waiting for the FIB's prefixes, about 0.12 s.
+A graceful restart takes 14.4 core-s: 5.7 to import, 2.3 to export, of which 0.65 repeat withdrawals, and 3.0 on the cards.

@@ -1,10 +1,38 @@
 # Where the time of a recovery goes
 
-The main job at full size, at `a7cc41c`: `nsfr bench switchover --seed 4107`, with 60 neighbors of 1M prefixes each and 20,000 changes/s. The router had 8 of
+The first table is of the main job at full size, at `a7cc41c`: `nsfr bench switchover --seed 4107`, with 60 neighbors of 1M prefixes each and 20,000 changes/s. The router had 8 of
 the 32 virtual CPUs of an otherwise idle guest, and the emulators the others. There were five kills with nonstop routing, and two without. Every exercised
 promise held. The job is one router, so the "machines" are its 60 neighbors for the phases, and its 8 cores for the shares.
 
-## The table
+## The table at `b4a375a3`
+
+The times with nonstop routing are from 21 kills on a quiet guest (`--seed 5203`). Their shares are from six kills, and the right column from two, on a guest with other work. The shares of
+graceful restart precede `e1fed9db`. These runs stopped before the checker. The method and the limits are those below.
+
+| | Nonstop routing | Graceful restart alone |
+| --- | --- | --- |
+| **Recovery** | **21 to 50 ms, median 32** | **2.16 and 2.22 s** |
+| The limit, and the factor over it | 3 ms; 7 to 17 | 0.55 s; 4 |
+| The successor has won the epoch | 3 to 5 ms | 19 and 22 ms |
+| It has read the cards' last batches | 8 to 11 ms | 34 and 35 ms |
+| Sessions are back: half, 90%, last | All at once, at 13 to 23 ms | 0.09 to 0.10, 0.12 to 0.13, 0.13 to 0.14 s |
+| The 8 FIBs are right | 21 to 35 ms | 1.89 and 2.22 s |
+| Neighbors have recovered: half | 19 to 42 ms | 2.06 and 2.12 s |
+| 90% | 20 to 49 ms | 2.13 and 2.14 s |
+| The last | 21 to 50 ms | 2.16 and 2.22 s |
+| The long tail | At most 5 ms, typically 1 | Under 0.1 s |
+| *The router's cores, until the last* | | |
+| Computing: processors, cards | 24%, 17% | 62%, 7% |
+| Sending and receiving TCP | 10% | 13% |
+| Probes and BFD, in the kernel | 4% | 4% |
+| Page faults | 4% | 3% |
+| Freeing the dead processor's memory | 11% | under 1% |
+| On disk | under 1% | under 1% |
+| Futexes and epoll | 3% | 2% |
+| Waiting (idle), for the previous step | 25% | 8% |
+| *Why the last were last* | The last six were on 4 or 5 cards, which relay with one thread. [Slow kills](takeover-chain.md#why-slow-kills-were-slow) have other causes. | Their own tables were still arriving. |
+
+## The first table
 
 | | Nonstop routing | Graceful restart alone |
 | --- | --- | --- |
