@@ -177,7 +177,8 @@ func startCard(options Options, startFastPath func(*card)) (*card, error) {
 func (c *card) openNode(options Options, inheritedView redundancy.View) (err error) {
 	c.node, err = redundancy.NewNode(redundancy.Options{
 		Endpoint: c.endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger, OnView: c.setView,
-		HeartbeatSender: c.heartbeats, ConfigHistory: options.ConfigHistory, JudgeStarvation: c.judgeStarvation, InheritedView: inheritedView,
+		HeartbeatSender: c.heartbeats, ConfigHistory: options.ConfigHistory, JudgeStarvation: c.judgeStarvation,
+		InheritedView: inheritedView,
 	})
 	if err == nil {
 		c.setStandbyTimeout = c.node.SetStandbyTimeout

@@ -133,7 +133,8 @@ func (s *succession) importPorts() error {
 	s.server.ReportPorts(state.portStates)
 	for index, port := range s.ports {
 		// checkSettled has made sure that the ports and their states match the settings.
-		port.Port = settings.Ports[slices.IndexFunc(settings.Ports, func(p cardlink.Port) bool { return p.Name == state.portStates[index].Name })]
+		port.Port =
+			settings.Ports[slices.IndexFunc(settings.Ports, func(p cardlink.Port) bool { return p.Name == state.portStates[index].Name })]
 		for family := range port.paths {
 			port.paths[family].failed = new(atomic.Bool)
 		}

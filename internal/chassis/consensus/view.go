@@ -34,7 +34,8 @@ type View struct {
 func (m *Machine) GetView() View {
 	returning := m.getReturning()
 	view := View{
-		Reachable: m.getReachable() | returning, ReachableByCards: returning &^ processors, ConfigRevision: m.record.Version.Snapshot.Revision,
+		Reachable: m.getReachable() | returning, ReachableByCards: returning &^ processors,
+		ConfigRevision: m.record.Version.Snapshot.Revision,
 	}
 	for index := range m.peers {
 		view.ProcessorLiveElsewhere = view.ProcessorLiveElsewhere || m.peers[index].HasIncumbent

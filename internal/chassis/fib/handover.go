@@ -25,7 +25,8 @@ func (r *Replica) Export() ReplicaState {
 func (r *Replica) Import(state *ReplicaState) error {
 	r.mutex.Lock()
 	r.directory, r.expiryLog, r.removalLog = state.directory.clone(), state.expiryLog, state.removalLog
-	r.changeCount, r.expiredCount, r.nextHopChangeCount = state.status.ChangeCount, state.status.ExpiredCount, state.status.NextHopChangeCount
+	r.changeCount, r.expiredCount, r.nextHopChangeCount =
+		state.status.ChangeCount, state.status.ExpiredCount, state.status.NextHopChangeCount
 	r.mutex.Unlock()
 	if status := r.GetStatus(); status != state.status {
 		return fmt.Errorf("the FIB has the status %+v, expected %+v", status, state.status)

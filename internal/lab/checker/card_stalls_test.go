@@ -13,7 +13,8 @@ func TestOnlyStallsOfAProbesCardsShortenItsDelay(t *testing.T) {
 	newStall := func(cpu int, start, end float64) []record.MachineDelay {
 		return []record.MachineDelay{
 			{Kind: record.CPUStall, CPU: cpu, Start: getTime(start), End: getTime(end)},
-			{Kind: record.StealTime, CPU: cpu, Start: getTime(end - 0.1), End: getTime(end + 0.15), Steal: getTime(end).Sub(getTime(start))},
+			{Kind: record.StealTime, CPU: cpu, Start: getTime(end - 0.1), End: getTime(end + 0.15),
+				Steal: getTime(end).Sub(getTime(start))},
 		}
 	}
 	stall := newStall(12, 101.02, 101.09)[0]

@@ -108,7 +108,8 @@ func TestMarkersReplaceTheRecoveryTimeOfTheirOwnTakeover(t *testing.T) {
 		if test.reconnects {
 			f.addReconnection(1, 101)
 		}
-		f.Measurements = []record.Measurement{{Name: record.ObservedRecoveryTime, Router: "edge", Time: getTime(test.faultSecond), Value: 0.4}}
+		f.Measurements = []record.Measurement{{Name: record.ObservedRecoveryTime, Router: "edge", Time: getTime(test.faultSecond),
+			Value: 0.4}}
 		measured := f.getResult().Measurements
 		if measured[RecoveryTime] != test.recoverySeconds || measured[UnobservedTakeoverCount] != test.unobservedCount {
 			t.Errorf("measurements for %+v are %v", test, measured)

@@ -54,7 +54,8 @@ func (r *Router) allocateMarkers(indexes []uint32) {
 			continue
 		}
 		for number, index := range indexes[topology.MarkersPerNeighbor*position:][:topology.MarkersPerNeighbor] {
-			added := &marker{index: index, prefix: r.lab.Universe.GetPrefix(index).NetIP(), position: position, changesBeforeFault: number == 0}
+			added := &marker{index: index, prefix: r.lab.Universe.GetPrefix(index).NetIP(), position: position,
+				changesBeforeFault: number == 0}
 			r.markers.all = append(r.markers.all, added)
 		}
 	}

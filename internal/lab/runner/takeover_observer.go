@@ -40,7 +40,8 @@ func (i *injection) observeTakeover(fail func() error) error {
 	if len(router.markers.all) == 0 || !router.markers.observing.TryLock() {
 		return fail()
 	}
-	state := markerState{router: router, isToggled: true, markers: slices.DeleteFunc(slices.Clone(router.markers.all), router.isMarkerBlocked)}
+	state := markerState{router: router, isToggled: true,
+		markers: slices.DeleteFunc(slices.Clone(router.markers.all), router.isMarkerBlocked)}
 	state.expectAtNeighbors()
 	state.apply(true)
 	err := fail()
@@ -101,7 +102,8 @@ func (s markerState) apply(changesBeforeFault bool) {
 	var changes []emulator.MarkerChange
 	for _, changed := range s.markers {
 		if changed.changesBeforeFault == changesBeforeFault {
-			changes = append(changes, emulator.MarkerChange{Position: changed.position, Index: changed.index, IsAnnounced: s.isAnnounced(changed)})
+			changes = append(changes, emulator.MarkerChange{Position: changed.position, Index: changed.index,
+				IsAnnounced: s.isAnnounced(changed)})
 		}
 	}
 	s.router.GetChurner().SetMarkers(changes)

@@ -65,7 +65,8 @@ func (h History) Replay(feeds []*Feed, visit func(Change)) error {
 			case announceMarkerMethod, withdrawMarkerMethod:
 				position, index := call.Argument>>indexBits, call.Argument%MaxPrefixCount
 				if call.Argument < 0 || position >= len(feeds) || index >= churn.universe.Len() {
-					return fmt.Errorf("churn history has a marker at feed position %d and prefix index %d, which do not exist", position, index)
+					return fmt.Errorf("churn history has a marker at feed position %d and prefix index %d, which do not exist", position,
+						index)
 				}
 				visit(churn.SetMarker(position, uint32(index), call.Method == announceMarkerMethod))
 			case withdrawBestPathsMethod:

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// A card is busy while its connections have minBusyReadCount reads in each busyWindow. Ticks then take fewer wakeups than the reads would.
+	// A card is busy while its connections have minBusyReadCount reads in each busyWindow.
+	// Ticks then take fewer wakeups than the reads would.
 	busyWindow       = 100 * time.Millisecond
 	minBusyReadCount = 8
 	// maxIdleTickCount is the number of ticks of a busy card for which a connection without input stays asleep.

@@ -89,7 +89,8 @@ func TestBusyCardWakesOnlyConnectionsWithInput(t *testing.T) {
 	}
 	// AllocsPerRun ticks twice.
 	if count := testing.AllocsPerRun(1, func() { clock.endWaits(true) }); count != 0 || len(clock.waiters) != connectionCount {
-		t.Fatalf("a tick without input allocates %v times and leaves %d waiters, expected 0 and %d", count, len(clock.waiters), connectionCount)
+		t.Fatalf("a tick without input allocates %v times and leaves %d waiters, expected 0 and %d", count, len(clock.waiters),
+			connectionCount)
 	}
 	if _, err := io.WriteString(producers[0], "UPDATE"); err != nil {
 		t.Fatal(err)

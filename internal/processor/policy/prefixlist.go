@@ -44,7 +44,8 @@ func NewPrefixList(ranges config.PrefixList) *PrefixList {
 func newPrefixList(ranges config.PrefixList, fingerprint Fingerprint) *PrefixList {
 	type lengthRange struct{ minLength, maxLength uint8 }
 	sorted := prefixtree.CollectSorted(ranges, func(listed *config.PrefixRange) prefixtree.Entry[lengthRange] {
-		return prefixtree.Entry[lengthRange]{Prefix: route.PrefixFrom(listed.Prefix), Value: lengthRange{listed.MinLength, listed.MaxLength}}
+		return prefixtree.Entry[lengthRange]{Prefix: route.PrefixFrom(listed.Prefix),
+			Value: lengthRange{listed.MinLength, listed.MaxLength}}
 	})
 	entries := make([]prefixtree.Entry[lengthSet], 0, len(ranges))
 	for index, listed := range sorted {

@@ -49,7 +49,8 @@ func TestBatchCountFollowsTheInputSize(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			batchCount, maxSize := countBatches(t, endpoint, updatesPerSecond, duration)
 			if expected := int(duration / interval); batchCount < expected || batchCount > expected+startBatchCount {
-				t.Errorf("%d UPDATEs a second take %d batches, expected %d to %d", updatesPerSecond, batchCount, expected, expected+startBatchCount)
+				t.Errorf("%d UPDATEs a second take %d batches, expected %d to %d", updatesPerSecond, batchCount, expected,
+					expected+startBatchCount)
 			}
 			if limit := max(minPromptSize, updatesPerSecond*maxUpdateSize/int(time.Second/minBatchInterval)); maxSize > limit {
 				t.Errorf("%d UPDATEs a second give a batch of %d bytes, expected at most %d", updatesPerSecond, maxSize, limit)

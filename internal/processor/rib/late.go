@@ -16,7 +16,8 @@ type LateInput struct {
 	neighbor *Neighbor
 	stream   *Stream
 	// The selection lock guards the sets. suspect holds the prefixes whose path the input may have changed visibly. They are
-	// frozen while that path is the best. selected holds those of them that have had the neighbor as their source, and so are always frozen.
+	// frozen while that path is the best. selected holds those of them that have had the neighbor as their
+	// source, and so are always frozen.
 	suspect, selected [route.FamilyCount]bitset.Set
 	// finished is nil for a family without suspect prefixes after the promotion, and is closed when they are released.
 	finished [route.FamilyCount]chan struct{}

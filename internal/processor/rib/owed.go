@@ -19,7 +19,8 @@ type OwedPrefixes struct {
 	// IsAbsent is set if the neighbor retains routes without a connection.
 	IsAbsent route.FamilySet
 	NLRI     [route.FamilyCount][]byte
-	// HasTable is set if every prefix of the FIB is owed too, except for those of ExcludedNLRI. A re-export owes each neighbor most of them.
+	// HasTable is set if every prefix of the FIB is owed too, except for those of ExcludedNLRI.
+	// A re-export owes each neighbor most of them.
 	HasTable     route.FamilySet
 	ExcludedNLRI [route.FamilyCount][]byte
 }

@@ -88,7 +88,8 @@ const (
 	routeIsExpress
 	// routeHasNoReplacement marks the removal of an entry from the cards that had no other path.
 	routeHasNoReplacement
-	// routeIsChange marks a route that overtakes a re-export, and routeIsReclassified one of which a commit has changed only the attributes.
+	// routeIsChange marks a route that overtakes a re-export, and routeIsReclassified one of which a commit has
+	// changed only the attributes.
 	routeIsChange
 	routeIsReclassified
 )

@@ -45,7 +45,8 @@ func (t *table) expediteChanges(listIDs func() []uint32) {
 		}
 		isReexporting = true
 		moveToUrgent(&group.pending, getIDs())
-		unsharedIDs := slices.DeleteFunc(slices.Clone(getIDs()), group.pending[priorityUrgent].Has) // The group's batch supersedes the others.
+		// The group's batch supersedes the others.
+		unsharedIDs := slices.DeleteFunc(slices.Clone(getIDs()), group.pending[priorityUrgent].Has)
 		for _, member := range group.members {
 			moveToUrgent(&member.backlogs, unsharedIDs)
 		}
