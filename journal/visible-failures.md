@@ -71,3 +71,13 @@ The router is unchanged. The first half of a run now keeps the processor away fo
 
 A session whose paths the standby lacks is reset. After a new standby has copied the stable sessions, that still holds for a neighbor that restarts during
 its copy, for about 0.2 s on a small table. One of those 350 faults hit that. A successor could continue such a connection and send a ROUTE-REFRESH. That was not built.
+
+These runs had 8 neighbors and 12,000 prefixes. The last two rows are four runs at a time, on 3 CPUs each.
+
+| Build | Load of the machine | Faults | Visible | Causes |
+| --- | --- | --- | --- | --- |
+| Before `f0eae88c`, four runs | 300 on 32 CPUs | 475 | 22 | 13 times late flows; 7 handshakes; that unprotected session; an adjacency whose BFD failed just after its link had returned |
+| `53d7983f` | 40 | 240 | 1 | An unprotected session |
+| `53d7983f`; three runs were cut short | 40 | 191 | 5 | Four late flows, in all four runs within the same 5 s; one effect on an unstable neighbor |
+
+**Neither the 1,000 faults nor the 100 at full size were run on this build.**
