@@ -77,3 +77,4 @@ withdrawal removed two live routes for 2 ms. `df868790` fixes the router and res
 | Markers replace the router's own recovery time | Repaired by `e8dc59d0` | Without a usable marker, a takeover counted as recovered at once. It now counts as unobserved. |
 | `TestIntervalsFollowTheBacklog` runs on a shared machine, and a default route that is only advertised has no port | Kept | The behavior changed on purpose, and each has a new test. |
 | The tests of protocol versions, of `nsfr upgrade` and of three machines | Stricter | They now cover the cards and ranges of versions. |
+| The example backbones bound `observed_recovery_seconds` instead of `recovery_seconds` | Kept | The latter includes the scenario's restarts of both processors. The bound now omits another router's resend after a reconnection. At `e171376` there was none. |
