@@ -2,10 +2,10 @@
 
 ## Problem
 
-CI failed `random`, `expiry-both-processors-dead` and `overlap-chain` at `e171376`, and kept too little output to say why. All three passed 27 runs
+CI failed `random`, `expiry-both-processors-dead` and `overlap-chain` at `e171376`, and kept too little output to say why. They passed all of 27 runs
 afterwards, so **their cause is not proven**. They are among the scenarios in which P1 applies longest, to flows that cross the most cards. Three earlier failures
 with a record were late probes without loss, during a measured stall or steal time ([idle loops](bug-hypervisor-delays-probes-in-ci.md) had only lowered that risk).
-A run has 229 scenarios, and one stall of 45 ms in any of them failed it.
+A run has over 200 scenarios, and one stall of 45 ms in any of them failed it.
 
 That test is wrong: it fails a router for time in which its card had no CPU. It already subtracts the stalls of the sender, so pauses of
 the whole guest for 40 to 95 ms, every 1.5 s, passed 4 runs of 4. A loop that took one CPU for 45 to 90 ms failed 7 runs of 7, and only by P1.

@@ -53,3 +53,15 @@ RFC 5882 section 4.1 blocks a session if both sides want BFD and it is down. Hav
 Withdrawing at End-of-RIB if BFD is down resets a healthy restarter, whose BFD sends once a second and may come Up after a small
 table. Reading BFD sooner does not close that race. So BFD gets 2 s from the reconnection for its first packet, and 2 s from a
 signaled Down for its handshake. A link that went silent later in the restart is withdrawn when the restart ends.
+
+## On a backbone
+
+Two scenarios with 16 routers in four sites and 50,000 prefixes ran once each at `89a36648`. Both passed with no change to the router.
+
+| Fault of one site | iBGP resets | Probes lost on other paths | Traffic rerouted | Links in use again after the last fault |
+| --- | --- | --- | --- | --- |
+| Its five links to the others fail for 300 ms | 0 | 0 of 478,740 | 144 ms | 4.1 s |
+| For 90 s, half of its CPU time, and stalls of 100 to 350 ms on those links every second | 0 | 0 of 484,489 | 142 ms | 8.3 s |
+
+The network was quiet 2.5 and 1.4 s later. The lab's iBGP sessions run outside the tunnels, so the stalls reach them only through IS-IS, which makes their peers unreachable.
+I chose signals over a CPU cgroup to withhold time, because they need no privilege and stop real-time threads too.
