@@ -1,8 +1,8 @@
 # The cards annotate each route for a successor without tables
 
-**Problem.** After the loss of both processors, a successor knew only the source and ports of each entry, and guessed the rest. It [held a withdrawal](bug-held-withdrawal-black-hole.md)
-that no neighbor could replace, [took a route with a new `no-export` for the old one](bug-route-first-resent-with-no-export.md), and
-[could not tell a neighbor's own entries from guessed ones](bug-backup-entries-count-against-limit.md). Each guess had been wrong in both directions.
+**Problem.** After the loss of both processors, a successor knew only the source and ports of each entry, and guessed the rest. It [held a withdrawal](bugs/held-withdrawal-black-hole.md)
+that no neighbor could replace, [took a route with a new `no-export` for the old one](bugs/route-first-resent-with-no-export.md), and
+[could not tell a neighbor's own entries from guessed ones](bugs/backup-entries-count-against-limit.md). Each guess had been wrong in both directions.
 
 **Decision** (`1fd74ea`, `e31cec4`). Each route has 16 more bits: 14 of its fingerprint, whether another usable path exists, and whether its source is a guess.
 They lie in an array that is parallel to the trie's arena, and no lookup reads them.

@@ -22,7 +22,7 @@ All 577 tests at `a2107c9`, four to each group of 4 CPUs, took 6.5 minutes. The 
 | Let only light tests share, by a recorded cost | Chosen. A test without a cost counts as heavy. |
 | Give every scenario 4 CPUs instead of 8 | Probe gaps stayed below 30 ms in 50 runs on idle CPUs. Beside other load, `random` had a gap of 62 ms, and it is among the busiest. |
 | Give 8 CPUs only to scenarios that keep over 1.5 busy | Chosen |
-| Run the scenarios beside the other jobs | Not tried again: [it raised the steal time](bug-hypervisor-delays-probes-in-ci.md), and the total work is the same. |
+| Run the scenarios beside the other jobs | Not tried again: [it raised the steal time](bugs/hypervisor-delays-probes-in-ci.md), and the total work is the same. |
 
 ## What went wrong
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A neighbor without the C bit may stop BFD when the router closes its BGP connection, as BIRD does. The link then looks like a dead one.
-The card used to probe the neighbor's host with SYNs and UDP datagrams. [Those probes](bug-silent-link-after-own-reset.md) were repaired five times, and four tests
+The card used to probe the neighbor's host with SYNs and UDP datagrams. [Those probes](bugs/silent-link-after-own-reset.md) were repaired five times, and four tests
 still failed, in both directions: a rate limit on SYNs deleted the routes of a working link, and a link that carried only TCP stayed in use.
 They asked whether the neighbor's control plane answers. The routes depend on whether it forwards.
 

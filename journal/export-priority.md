@@ -30,7 +30,7 @@ has fewer special cases but more code, because it now also cancels, compares and
 
 Strict priority can starve a transfer while urgent changes alone exceed the reader's rate. We accepted that, because a
 bulk batch could otherwise overtake an urgent one, which needs cancelling in both directions.
-That [was a bug](bug-churn-starves-a-slow-reader.md).
+That [was a bug](bugs/churn-starves-a-slow-reader.md).
 
 ## Held withdrawals
 

@@ -1,7 +1,7 @@
 # A late card joins a takeover later
 
-**Problem.** A successor left out any card that answered 1 s after the first. That [reset the card's protected sessions](bug-starved-card-misses-takeover.md),
-and held every withdrawal for 10 s. [Waiting for the card](bug-starved-card-stops-takeover.md) had stopped routing on all the others.
+**Problem.** A successor left out any card that answered 1 s after the first. That [reset the card's protected sessions](bugs/starved-card-misses-takeover.md),
+and held every withdrawal for 10 s. [Waiting for the card](bugs/starved-card-stops-takeover.md) had stopped routing on all the others.
 
 **Decision** (`182f7e9`). A late card's input is input that has not been read yet. Its sessions continue on a relay whose reads and writes block until
 the card answers, and the card gets no retention message until then, since that would reset them. A successor lacks two things without the answer.

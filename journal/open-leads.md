@@ -19,25 +19,25 @@ The testers named here are models. A lead was seen once or found by reading. The
 | Four cuts between cards make a detour loop. | Real, and fixed |
 | A broken relay ends a session. Large socket buffers overflow a card's input log. | Real, and fixed |
 | One absent neighbor moves the entries of others. An expired backup port stays in a recovery. A deadline is late on a paused card. | Real, and fixed |
-| A transfer that advances but does not finish leaves a slow reader about 1 s for the alternatives. | Real by reading, but only for a successor without paths. Not changed: an earlier replacement moves the prefixes that are still resent in time (`bug-late-takeover-moves-prefixes.md`). |
-| A reboot of a neighbor that no processor saw is swept only at its End-of-RIB. | Real by reading. Once the card has reset the connection, only BFD can show the reboot, since helpers send the same OPEN (`bug-open-without-f-bit-in-recovery.md`). |
+| A transfer that advances but does not finish leaves a slow reader about 1 s for the alternatives. | Real by reading, but only for a successor without paths. Not changed: an earlier replacement moves the prefixes that are still resent in time (`bugs/late-takeover-moves-prefixes.md`). |
+| A reboot of a neighbor that no processor saw is swept only at its End-of-RIB. | Real by reading. Once the card has reset the connection, only BFD can show the reboot, since helpers send the same OPEN (`bugs/open-without-f-bit-in-recovery.md`). |
 | A port whose BFD socket cannot be bound stays up. A card restart forgets a hold-down. | Real, and fixed |
 | A connection is still open 3.5 s after the loss of both processors. | A pause of the card reproduces it, and breaks no promise: a card that has missed the time for a close sends a Cease at the deadline (`TestCardPausedAfterProcessorLoss`). |
 | One card kill counts two flaps. | Not reproduced in 44 kills and 12 pauses |
-| A takeover just after a large `--confirmed` commit closes protected connections. | Not reproduced: the cards hold them. It did stop routing for 4 s, which is [fixed](bug-takeover-after-commit.md). |
-| A promotion waits for the standby's pass over a costly export policy. | Real, and [fixed](bug-promotion-waits-for-export.md) |
-| The limit of best-path bytes does not interrupt the reselection. A stalled copy of the FIB blocks import. | Real, and [fixed](bug-stalled-fib-copy-blocks-import.md). The reader of that copy is the standby, not a card. |
-| On a small machine, a shared limit resets a neighbor below its own. The FIB has no limit in bytes. | [No fix is possible](bug-shared-limits-reset-healthy-neighbors.md#small-machines) for the first. The limits of prefixes bound the FIB. |
-| A successor defers its advertisements after an unrelated commit that its predecessor never applied. | Real by reading, and [fixed](bug-commit-during-recovery.md). It has a unit test only. |
-| A Hard Reset on a paused card, or a NOTIFICATION without graceful restart on an open socket, is lost in a takeover. | Real, and [fixed](bug-final-notification-missed.md) |
-| A lower `maximum_prefixes` spares a restarting neighbor. | Real, and [fixed](bug-prefix-limit-during-restart.md) |
-| A dump of best paths omits prefixes during a recovery. | Real, and [fixed](bug-best-dump-omits-pinned-prefix.md). It has a unit test only. |
-| Disabling a port, a new link-local interface or a new local BFD endpoint returns a failed link to use. | Real, and [fixed](bug-disabled-port-revives-failed-link.md) |
-| A limit that is exceeded before a successor has published itself as active resets no session. | Real by reading, and [fixed](bug-eviction-during-takeover-resets-no-session.md). It has a unit test only. |
-| A route that is first resent with `no-export` in a recovery stays at the neighbors until End-of-RIB. | Real, and [open](bug-route-first-resent-with-no-export.md) |
+| A takeover just after a large `--confirmed` commit closes protected connections. | Not reproduced: the cards hold them. It did stop routing for 4 s, which is [fixed](bugs/takeover-after-commit.md). |
+| A promotion waits for the standby's pass over a costly export policy. | Real, and [fixed](bugs/promotion-waits-for-export.md) |
+| The limit of best-path bytes does not interrupt the reselection. A stalled copy of the FIB blocks import. | Real, and [fixed](bugs/stalled-fib-copy-blocks-import.md). The reader of that copy is the standby, not a card. |
+| On a small machine, a shared limit resets a neighbor below its own. The FIB has no limit in bytes. | [No fix is possible](bugs/shared-limits-reset-healthy-neighbors.md#small-machines) for the first. The limits of prefixes bound the FIB. |
+| A successor defers its advertisements after an unrelated commit that its predecessor never applied. | Real by reading, and [fixed](bugs/commit-during-recovery.md). It has a unit test only. |
+| A Hard Reset on a paused card, or a NOTIFICATION without graceful restart on an open socket, is lost in a takeover. | Real, and [fixed](bugs/final-notification-missed.md) |
+| A lower `maximum_prefixes` spares a restarting neighbor. | Real, and [fixed](bugs/prefix-limit-during-restart.md) |
+| A dump of best paths omits prefixes during a recovery. | Real, and [fixed](bugs/best-dump-omits-pinned-prefix.md). It has a unit test only. |
+| Disabling a port, a new link-local interface or a new local BFD endpoint returns a failed link to use. | Real, and [fixed](bugs/disabled-port-revives-failed-link.md) |
+| A limit that is exceeded before a successor has published itself as active resets no session. | Real by reading, and [fixed](bugs/eviction-during-takeover-resets-no-session.md). It has a unit test only. |
+| A route that is first resent with `no-export` in a recovery stays at the neighbors until End-of-RIB. | Real, and [open](bugs/route-first-resent-with-no-export.md) |
 | Links with a long round trip | Two bugs in BFD, both fixed |
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
-| `scenarios/long/group-faults.yaml` fails. | On 8 CPUs it failed only P2, for [a real bug](bug-trial-replays-withdrawn-routes.md). Its earlier failures of Forwarding and Advertisements, on 3 shared CPUs, did not recur. |
+| `scenarios/long/group-faults.yaml` fails. | On 8 CPUs it failed only P2, for [a real bug](bugs/trial-replays-withdrawn-routes.md). Its earlier failures of Forwarding and Advertisements, on 3 shared CPUs, did not recur. |
 
 ## Leads without a verdict
 
@@ -50,24 +50,24 @@ The testers named here are models. A lead was seen once or found by reading. The
 - The commit of a config near 48 MiB can exceed the API's 64 MiB or the command's 30 s.
 - A detour among more than 11 cards could exceed the ten slots of its search.
 - `interop.TestReflectedRoutesAndBFDContinue` failed once on 3 shared CPUs, with a BFD timeout at FRR.
-- By reading, a route that a neighbor retains after a takeover, and that its export then rejects, stays until End-of-RIB if [its check times out](bug-withdrawal-of-filtered-table.md).
+- By reading, a route that a neighbor retains after a takeover, and that its export then rejects, stays until End-of-RIB if [its check times out](bugs/withdrawal-of-filtered-table.md).
 - `rib.Settings.NonstopRouting` is always true in the router, but false in most unit tests. Without the setting, `rib.TestQuietSwitchoverProgramsNothing` fails: a recovery without tables
   programs each resent entry again, for its fingerprint. The setting stays until that is avoided or accepted.
-- A supervisor that restarts the process whose disk blocks reads may [not exit](bug-hung-disk-pins-supervisor.md).
+- A supervisor that restarts the process whose disk blocks reads may [not exit](bugs/hung-disk-pins-supervisor.md).
 - An import commit during a recovery without tables once ended the hold on withdrawals while a restarting neighbor was resending, for 0.4 s.
 - Three switchovers shortly after a costly commit once sent about 2,000 UPDATEs without a change.
 - A second takeover while `ready` is false loses paths that are not best, once in a family whose End-of-RIB had arrived.
 - A restore bypasses the wait for free IDs. A neighbor that is removed and added again with other import rules keeps its import revision.
 - The recognition of a card's longer fork trusts the modification time of its vote file.
 - After an expiry in `starved-takeover` without nonstop routing, 9,410 UPDATEs went out for unchanged prefixes.
-- If both processors die between the storing and the application of a commit that replaces a port's peer, [unresolved entries](bug-unresolved-entry-keeps-port-without-next-hop.md) stay on that port.
-- A crash before the processor has noticed the second loss of a neighbor without the N bit [keeps its routes](bug-crash-between-sweeps.md) until their deadline, by reading.
+- If both processors die between the storing and the application of a commit that replaces a port's peer, [unresolved entries](bugs/unresolved-entry-keeps-port-without-next-hop.md) stay on that port.
+- A crash before the processor has noticed the second loss of a neighbor without the N bit [keeps its routes](bugs/crash-between-sweeps.md) until their deadline, by reading.
 - `scenarios/overlap-crash-loop.yaml` failed twice on crowded CPUs. Its check of 7.5 s reads 24 cards in turn, and probably overran into the rightful expiry at 8 s.
 - `scenarios/nonstop-both-processors.yaml` once failed Advertisements on crowded CPUs, 0.18 s after the recovery.
 - A crash between the publication of a limit's reset and the close may leave that mark on a continued session, so that a second takeover deletes its routes.
 - A standby may copy the hidden paths of an aborted replay just before their deletion. A second crash while a successor resumes a sweep may keep those routes until their deadline.
 - `record/TestStarvedSuccessor` once failed, because two cards signalled BFD Down, while another model's routers overloaded three of the machine's CPUs. Whether the test's speakers were silent for their 400 ms is unknown.
-- The audit once had probe delays of [50 and 101 ms](bug-audit-charges-stalls-to-router.md) without a fault, and recorded no steal time then.
+- The audit once had probe delays of [50 and 101 ms](bugs/audit-charges-stalls-to-router.md) without a fault, and recorded no steal time then.
 - Before its first copy, or after the standby has dropped it, a neighbor without End-of-RIB that keeps adding prefixes looks like a table transfer, and stays unprotected.
 - In about 1,000 random episodes with overlapping faults, a tester's checker flagged brief advertisements of paths that were not best, a few withdrawals, and two resends after one commit. The three that were traced fit GR-5 or the known issues.
 - After a card resets a connection within one epoch, a trickle of UPDATEs may keep a neighbor without graceful restart stale until its deadline.

@@ -9,26 +9,26 @@ has none of those. The target is 16.
 
 | Subject | Fix |
 | --- | --- |
-| Takeovers | [broken-relay-ends-session](bug-broken-relay-ends-session.md) |
-| | [fence-read-as-close](bug-fence-read-as-close.md) |
-| | [hard-reset-without-processor](bug-hard-reset-without-processor.md) |
-| | [ready-during-takeover](bug-ready-during-takeover.md) |
-| | [demoted-processor-keeps-flushed-paths](bug-demoted-processor-keeps-flushed-paths.md) |
-| | [open-without-f-bit-in-recovery](bug-open-without-f-bit-in-recovery.md) |
-| | [idle-sweep-during-other-family](bug-idle-sweep-during-other-family.md) |
-| | [prefix-pinned-to-awaited-backup](bug-prefix-pinned-to-awaited-backup.md) |
-| Commits | [commit-mixes-configs](bug-commit-mixes-configs.md) |
-| | [recovery-after-commit-leak](bug-recovery-after-commit-leak.md) |
-| | [reset-session-leaks-routes](bug-reset-session-leaks-routes.md) |
-| | [takeover-loses-session-changes](bug-takeover-loses-session-changes.md) |
-| | [watermark-after-reenabling](bug-watermark-after-reenabling.md) |
-| | [prefix-limit-during-restart](bug-prefix-limit-during-restart.md) |
-| Deadlines | [adopted-deadline-deletes-resent-routes](bug-adopted-deadline-deletes-resent-routes.md) |
-| | [expired-backup-in-recovery](bug-expired-backup-in-recovery.md) |
-| | [expiry-ignores-backup-ports](bug-expiry-ignores-backup-ports.md) |
-| | [paused-card-moves-deadline](bug-paused-card-moves-deadline.md) |
-| | [second-crash-drops-recovery-deadline](bug-second-crash-drops-recovery-deadline.md) |
-| | [late-close-by-replacement](bug-late-close-by-replacement.md) |
+| Takeovers | [broken-relay-ends-session](bugs/broken-relay-ends-session.md) |
+| | [fence-read-as-close](bugs/fence-read-as-close.md) |
+| | [hard-reset-without-processor](bugs/hard-reset-without-processor.md) |
+| | [ready-during-takeover](bugs/ready-during-takeover.md) |
+| | [demoted-processor-keeps-flushed-paths](bugs/demoted-processor-keeps-flushed-paths.md) |
+| | [open-without-f-bit-in-recovery](bugs/open-without-f-bit-in-recovery.md) |
+| | [idle-sweep-during-other-family](bugs/idle-sweep-during-other-family.md) |
+| | [prefix-pinned-to-awaited-backup](bugs/prefix-pinned-to-awaited-backup.md) |
+| Commits | [commit-mixes-configs](bugs/commit-mixes-configs.md) |
+| | [recovery-after-commit-leak](bugs/recovery-after-commit-leak.md) |
+| | [reset-session-leaks-routes](bugs/reset-session-leaks-routes.md) |
+| | [takeover-loses-session-changes](bugs/takeover-loses-session-changes.md) |
+| | [watermark-after-reenabling](bugs/watermark-after-reenabling.md) |
+| | [prefix-limit-during-restart](bugs/prefix-limit-during-restart.md) |
+| Deadlines | [adopted-deadline-deletes-resent-routes](bugs/adopted-deadline-deletes-resent-routes.md) |
+| | [expired-backup-in-recovery](bugs/expired-backup-in-recovery.md) |
+| | [expiry-ignores-backup-ports](bugs/expiry-ignores-backup-ports.md) |
+| | [paused-card-moves-deadline](bugs/paused-card-moves-deadline.md) |
+| | [second-crash-drops-recovery-deadline](bugs/second-crash-drops-recovery-deadline.md) |
+| | [late-close-by-replacement](bugs/late-close-by-replacement.md) |
 
 ## Method
 
@@ -36,7 +36,7 @@ Each fix was undone by a switch in a copy of the source, at the place that imple
 switch, passes without it, and a model has read the trace and found the fix's own symptom there. That last step matters: an undone fix also changes the
 order of events, and eight failures with one switch showed another fault, of the router or of the simulator's model. They are not counted.
 
-`expired-backup-in-recovery` was undone together with [its later extension](bug-withdrawn-backup-in-recovery.md), which would otherwise hide it. The
+`expired-backup-in-recovery` was undone together with [its later extension](bugs/withdrawn-backup-in-recovery.md), which would otherwise hide it. The
 first run had only the older fix.
 
 ## Results

@@ -41,10 +41,10 @@ it applied the import policy to a path that the router had lost, and it expected
 
 | Fault | State |
 | --- | --- |
-| [A recovery kept withdrawn backups](bug-withdrawn-backup-in-recovery.md) | Fixed |
+| [A recovery kept withdrawn backups](bugs/withdrawn-backup-in-recovery.md) | Fixed |
 | A neighbor was shown as protected while the standby was paused | Fixed |
 | A takeover, an export commit and another takeover lost a withdrawal for a continued session | Fixed in `8eb9b1e` |
-| [A neighbor that closed during a slow takeover got a late deadline](bug-deadline-after-slow-takeover.md) | Fixed |
+| [A neighbor that closed during a slow takeover got a late deadline](bugs/deadline-after-slow-takeover.md) | Fixed |
 | A prefix that awaits the input of a late card keeps a withdrawn backup | [Fixed](late-card-watermark.md) |
 | A successor that was not ready, and lacks the earlier export rules, sends needless withdrawals on a continued connection | [Fixed](what-a-neighbor-holds.md) |
 

@@ -2,7 +2,7 @@
 
 **Problem.** Three bugs had one cause: a successor knew the FIB, but not the paths behind it. It froze a restarting neighbor's prefixes, withdrew
 expired prefixes that had a replacement, and held withdrawals for unrelated transfers. Every attempt to guess from the FIB broke another promise
-(`bug-takeover-freezes-restarting-neighbor.md`, `bug-expiry-withdraws-replaceable-prefixes.md`, `bug-held-withdrawal-black-hole.md`).
+(`bugs/takeover-freezes-restarting-neighbor.md`, `bugs/expiry-withdraws-replaceable-prefixes.md`, `bugs/held-withdrawal-black-hole.md`).
 
 **Design.**
 

@@ -1,7 +1,7 @@
 # A starved processor yields to a standby that has CPU time
 
 **Problem.** A processor without CPU time repeated its heartbeats and kept its epoch beside an idle standby. Deadlines passed without stale marks,
-[withdrawals stayed unread](bug-starved-recovery-keeps-withdrawn-routes.md), and [a short cut took a card out of service](bug-short-cut-of-starved-process.md).
+[withdrawals stayed unread](bugs/starved-recovery-keeps-withdrawn-routes.md), and [a short cut took a card out of service](bugs/short-cut-of-starved-process.md).
 Each had been treated with a timeout of its own. A switchover must still not follow from a shortage of the whole machine, where it only adds work.
 
 **Decision** (`6cc9a47`). The cards report that the processor reads their messages late, and whether they have work for it. The standby then measures its own CPU time,

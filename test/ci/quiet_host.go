@@ -16,7 +16,7 @@ import (
 const hostWaitTimeout, maxStealShare = 45 * time.Minute, 0.03
 
 // runOnQuietHost runs jobs that bound the delay of every probe. A hypervisor can take tens of milliseconds to wake
-// a halted virtual CPU (journal/bug-hypervisor-delays-probes-in-ci.md), so a loop at idle priority occupies each.
+// a halted virtual CPU (journal/bugs/hypervisor-delays-probes-in-ci.md), so a loop at idle priority occupies each.
 func runOnQuietHost(runner *jobs.Runner, probeJobs []jobs.Job) error {
 	cpus, err := jobs.ListCPUs()
 	if err != nil {
