@@ -26,7 +26,7 @@ conversion to `netip` values and no lock. `fib.Table` wins every row, so there i
 
 ## What mattered
 
-- **Overlapping cache misses.** A lookup is about five dependent loads, and this machine's memory is slow.
+- **Overlapping cache misses.** A lookup is about five dependent loads, and that guest's memory is slow.
   `LookupBatch` descends one level for 32 keys before the next level. That alone takes a uniform lookup from about
   600 to 215 ns. Go has no prefetch intrinsic, so the loop adds up one word of each cache line.
 - **Taking misses outside the lock.** Programming looks up a group of 32 prefixes first, and only then excludes

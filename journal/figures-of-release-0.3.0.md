@@ -140,7 +140,7 @@ Three or six runs each. Rows marked 0.1.0 are one to three runs of that release 
 | Load | Time | Peak memory | Machine | Command |
 | --- | --- | --- | --- | --- |
 | Cold start | 3.1 to 4.1 s | | Quiet | `switchover` |
-| Typical edge | 1.1 to 1.2 s | See [Targets](../docs/#targets) | Quiet | `switchover --partial-feeds 56` |
+| Typical edge | 1.1 to 1.2 s | See [Targets](#targets) | Quiet | `switchover --partial-feeds 56` |
 | 901,899 IPv4 and 160,147 IPv6 real prefixes | 2.3 to 3.1 s | 1,543 MiB | Quiet | `switchover --prefix-file FILE --prefixes 0` |
 | The peers of RIPE RIS rrc07 (2010), 312,000 prefixes, recorded churn | 0.58 to 0.61 s | 280 MiB | Quiet | `switchover --rib-file FILE --update-file FILE --prefixes 0` |
 | The peers of rrc06 (2015), 559,000 prefixes, recorded churn | 0.68 to 0.72 s | 293 MiB | Quiet | The same |

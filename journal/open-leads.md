@@ -69,7 +69,7 @@ The testers named here are models. A lead was seen once or found by reading. The
 - `record/TestStarvedSuccessor` once failed, because two cards signalled BFD Down, while another model's routers overloaded three of the machine's CPUs. Whether the test's speakers were silent for their 400 ms is unknown.
 - The audit once had probe delays of [50 and 101 ms](bugs/audit-charges-stalls-to-router.md) without a fault, and recorded no steal time then.
 - Before its first copy, or after the standby has dropped it, a neighbor without End-of-RIB that keeps adding prefixes looks like a table transfer, and stays unprotected.
-- In about 1,000 random episodes with overlapping faults, a tester's checker flagged brief advertisements of paths that were not best, a few withdrawals, and two resends after one commit. The three that were traced fit GR-5 or the known issues.
+- In about 1,000 random episodes with overlapping faults, a tester's checker flagged brief advertisements of paths that were not best, a few withdrawals, and two resends after one commit. The three that were traced fit the documented behavior of a recovery or the known issues.
 - After a card resets a connection within one epoch, a trickle of UPDATEs may keep a neighbor without graceful restart stale until its deadline.
 - Renumbering and then removing an absent neighbor may send it no Cease. A restore from a read-only backup copies its modes.
 - A commit that replaces a pending `--confirmed` one gives the standby only a tenth of the remaining time to compile.

@@ -60,7 +60,7 @@ A router cannot bring that about, so its fault fails the other runs.
 ## A reconnected neighbor on a late card
 
 `d9ae4bf1` let the simulator excuse the loss of every session and path if one neighbor on the late card had just reconnected. **That hid a fault of the router.**
-With the earlier rule, seed 152 of 600 with `-event crash-beside-late-card` failed at `9a9897ad`: an End-of-RIB within the late input released the frozen prefixes, and an outdated
+With the earlier rule, seed 152 of 600 with `-event crash-beside-late-card` failed at `1d7e2f52`, before its rebase: an End-of-RIB within the late input released the frozen prefixes, and an outdated
 withdrawal removed two live routes for 2 ms. `df868790` fixes the router and restores the rule.
 
 ## The others

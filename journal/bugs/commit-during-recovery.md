@@ -3,7 +3,7 @@
 **Found by** an independent tester, a model, as a regression of 842a2b6.
 
 **Symptom.** During a recovery by graceful restart with one neighbor offline, a commit added an unrelated static route.
-None of the routes that a source then resent was advertised within 10 s (GR-5).
+None of the routes that a source then resent was advertised within 10 s, although a recovery must export each at once.
 
 **Cause.** Every commit deferred advertisement until the full selection, although only new rules can leak an old best path.
 

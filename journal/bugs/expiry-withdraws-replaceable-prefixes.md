@@ -9,7 +9,7 @@ it forwarded them to another neighbor, which was still resending its table.
 
 **Fix.** The standby holds every path in both modes (`standby-paths-in-both-modes.md`), so the successor advertises the replacement at once.
 
-**Failed attempt.** `357ff92` held the withdrawal of a prefix that was forwarded over an awaited path, and passed the test of this bug. An independent tester then found 3,132 of
+**Failed attempt.** `357ff92` held the withdrawal of a prefix that was forwarded over an awaited path, and passed the test of this bug. An independent tester, a model, then found 3,132 of
 4,000 expired paths still advertised 2 s after the deadline, and the last after 12.6 s (`record/TestExpiredPathIsNotAdvertised`). That breaks P2, so it was undone.
 
 **No fix without tables.** Within those 2 s, a successor that lacks the replacement's attributes can only withdraw the prefix or leave the expired route. Invented attributes could leak the

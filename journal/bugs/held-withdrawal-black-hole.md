@@ -11,7 +11,7 @@
 **Failed attempts.** Each of these withdrew prefixes that had a route throughout, which breaks P2.
 
 1. Withdrawing every prefix that leaves the FIB fails `rib.TestSimulatedTakeovers`. A slow third neighbor may have it.
-2. Doing so only without a backup port (`357ff92`) passed the test of this bug. An independent tester then showed two route reflectors
+2. Doing so only without a backup port (`357ff92`) passed the test of this bug. An independent tester, a model, then showed two route reflectors
    with two paths on one port (`record/TestSecondPathOnSamePort`).
 3. Limiting that to eBGP neighbors with a port to themselves still needed an exception in the simulation, for a prefix that moves to
    the slow neighbor during the outage. It was undone, and the tests were restored.
