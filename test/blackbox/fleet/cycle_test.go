@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// GR-8: three routers restart together, and each has an entry from the previous one that only End-of-RIB would remove.
+// Three routers restart together, and each has an entry from the previous one that only End-of-RIB would remove.
 func TestRestartsInACycle(t *testing.T) {
 	n := newNetwork(t, 40*time.Second)
 	routers := []*router{n.addRouter("a", 64501), n.addRouter("b", 64502), n.addRouter("c", 64503)}

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// LAB-1: a correct router passes if it ends a session with another router at maximum_prefixes.
+// A correct router passes if it ends a session with another router at maximum_prefixes.
 func TestLabLoweredPrefixLimitOnLink(t *testing.T) { runLinkChange(t, "maximum_prefixes: 10") }
 
 func TestLabLoweredPrefixLimitOnLinkControl(t *testing.T) { runLinkChange(t, "disabled: true") }

@@ -10,7 +10,7 @@ const shortGracePeriodTopology = `
   routers: [{name: a, card_count: 3, neighbors: [{name: p, count: 4}]}]
 `
 
-// LAB-1, GR-3: the routes that a slow neighbor has resent before a takeover are stale only from
+// The routes that a slow neighbor has resent before a takeover are stale only from
 // that takeover on, so their withdrawal is not late for the deadline of the neighbor's own restart.
 func TestLabTakeoverInSlowResend(t *testing.T) { runSlowResend(t, "{fault: kill, target: a/active}") }
 
@@ -23,7 +23,7 @@ func runSlowResend(t *testing.T, step string) {
 		"{fault: heal, target: a}", "{wait: recovered}")
 }
 
-// LAB-1: a session that opened without graceful restart has no End-of-RIB to wait for, also after that behavior has healed.
+// A session that opened without graceful restart has no End-of-RIB to wait for, also after that behavior has healed.
 func TestLabHealedNeighborWithoutGracefulRestart(t *testing.T) {
 	runReconnection(t, "{no_graceful_restart: true}")
 }

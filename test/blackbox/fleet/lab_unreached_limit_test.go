@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// LAB-1: a maximum_prefixes that no feed reaches exempts no session from P1 and P2.
+// A maximum_prefixes that no feed reaches exempts no session from P1 and P2.
 func TestLabJudgesSessionBelowItsLimit(t *testing.T)        { runTakeoverBelowLimit(t, 4999) }
 func TestLabJudgesSessionBelowItsLimitControl(t *testing.T) { runTakeoverBelowLimit(t, 1_000_000) }
 

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// P2, NSR-3: the successor knows the paths that an unprotected neighbor announced and withdrew after the
+// P2: the successor knows the paths that an unprotected neighbor announced and withdrew after the
 // standby's last batch. With nonstop routing, that neighbor is unprotected because it is resending its table.
 func TestMissedInputIsAdopted(t *testing.T)                    { runMissedInput(t, false) }
 func TestMissedInputOfResendingNeighborIsAdopted(t *testing.T) { runMissedInput(t, true) }

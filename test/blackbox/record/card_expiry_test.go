@@ -18,7 +18,7 @@ func startWithTwoSources(t *testing.T, isNonstop bool, gracePeriod time.Duration
 	return r, best, alternative, receiver
 }
 
-// GR-1, P3: without a processor, a prefix whose best path expires uses its backup, whose deadline has not passed.
+// P3: without a processor, a prefix whose best path expires uses its backup, whose deadline has not passed.
 func TestExpiryKeepsBackupPath(t *testing.T)        { runExpiryWithBackup(t, true) }
 func TestExpiryKeepsBackupPathControl(t *testing.T) { runExpiryWithBackup(t, false) }
 
@@ -40,7 +40,7 @@ func runExpiryWithBackup(t *testing.T, killsProcessors bool) {
 	}
 }
 
-// GR-2, P3: a neighbor whose deadline the cards have enforced is down for the next processor, which does not wait for it.
+// P3: a neighbor whose deadline the cards have enforced is down for the next processor, which does not wait for it.
 func TestExpiredNeighborIsNotAwaited(t *testing.T)        { runExpiredNeighbor(t, 4*time.Second) }
 func TestExpiredNeighborIsNotAwaitedControl(t *testing.T) { runExpiredNeighbor(t, 0) }
 
@@ -70,7 +70,7 @@ func runExpiredNeighbor(t *testing.T, outageDuration time.Duration) {
 	}
 }
 
-// GR-2, P1: a card that returns from a cut uses the same deadline as the other cards.
+// P1: a card that returns from a cut uses the same deadline as the other cards.
 func TestReturningCardAdoptsDeadline(t *testing.T)        { runReturningCard(t, true) }
 func TestReturningCardAdoptsDeadlineControl(t *testing.T) { runReturningCard(t, false) }
 
@@ -103,7 +103,7 @@ func runReturningCard(t *testing.T, overlapsTakeover bool) {
 	r.assertNoProbeLoss(best)
 }
 
-// P3, CARD-1: a card that is in service during a short cut from the active processor keeps the backup of an expired path.
+// P3: a card that is in service during a short cut from the active processor keeps the backup of an expired path.
 func TestExpiryDuringCardCut(t *testing.T)        { runExpiryDuringCut(t, 1500*time.Millisecond) }
 func TestExpiryDuringCardCutControl(t *testing.T) { runExpiryDuringCut(t, 3500*time.Millisecond) }
 
@@ -123,7 +123,7 @@ func runExpiryDuringCut(t *testing.T, cutDelay time.Duration) {
 	}
 }
 
-// GR-4: a successor withdraws expired routes, whichever card it reads.
+// A successor withdraws expired routes, whichever card it reads.
 func TestRestoredCardHasExpiryLog(t *testing.T)        { runExpiryLog(t, true) }
 func TestRestoredCardHasExpiryLogControl(t *testing.T) { runExpiryLog(t, false) }
 
@@ -153,7 +153,7 @@ func runExpiryLog(t *testing.T, restartsCard bool) {
 	}
 }
 
-// P2, GR-4: an expired route is withdrawn within 2 s, also from the neighbor whose own path has replaced it.
+// P2: an expired route is withdrawn within 2 s, also from the neighbor whose own path has replaced it.
 func TestExpiredRouteReplacedByReceiver(t *testing.T)        { runReplacedByReceiver(t, 1) }
 func TestExpiredRouteReplacedByReceiverControl(t *testing.T) { runReplacedByReceiver(t, 3) }
 

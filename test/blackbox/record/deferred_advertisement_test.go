@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// P2, GR-5, CFG-11: a commit for one neighbor during a recovery costs another neighbor no unchanged route.
+// P2: a commit for one neighbor during a recovery costs another neighbor no unchanged route.
 func TestCommitDuringRecoveryKeepsRoutes(t *testing.T)        { runCommitDuringRecovery(t, true) }
 func TestCommitDuringRecoveryKeepsRoutesControl(t *testing.T) { runCommitDuringRecovery(t, false) }
 

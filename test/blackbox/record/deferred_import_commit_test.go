@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// P2, GR-5: the import policy of a neighbor whose transfer is slow costs a slow reader no route of another source.
+// P2: the import policy of a neighbor whose transfer is slow costs a slow reader no route of another source.
 func TestImportCommitDuringSlowTransfer(t *testing.T) {
 	runImportCommitDuringTransfer(t, preferSlowNeighbor)
 }

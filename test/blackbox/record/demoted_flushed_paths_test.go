@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// NSR-1, NSR-3, P3: a processor that is replaced in mid-commit returns as the standby. A switchover
+// P3: a processor that is replaced in mid-commit returns as the standby. A switchover
 // to it must keep the routes of a session that the commit would have reset, but that has continued.
 func TestSwitchbackAfterInterruptedReset(t *testing.T)        { runInterruptedReset(t, true) }
 func TestSwitchbackAfterInterruptedResetControl(t *testing.T) { runInterruptedReset(t, false) }

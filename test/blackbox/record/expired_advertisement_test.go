@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// P2, GR-4: 2 s after its deadline, an expired path is withdrawn or replaced at every neighbor.
+// P2: 2 s after its deadline, an expired path is withdrawn or replaced at every neighbor.
 func TestExpiredPathIsNotAdvertised(t *testing.T) { runExpiredAdvertisement(t, (*router).killActive) }
 func TestExpiredPathIsNotAdvertisedWithoutTables(t *testing.T) {
 	runExpiredAdvertisement(t, (*router).forceTakeoverWithoutTables)

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// NSR-2: a switchover without force is either refused or hitless.
+// A switchover without force is either refused or hitless.
 func TestImmediateSwitchback(t *testing.T)        { runSwitchback(t, false) }
 func TestImmediateSwitchbackControl(t *testing.T) { runSwitchback(t, true) }
 
@@ -65,7 +65,7 @@ func (scenario restartScenario) injectFaults(r *router, neighbor *speaker) {
 	}
 }
 
-// requestSwitchover accepts a refusal, as NSR-2 does.
+// requestSwitchover accepts a refusal, since an unforced switchover is either refused or hitless.
 func (r *router) requestSwitchover() {
 	if output, err := r.runCommand("switchover"); err != nil {
 		r.t.Logf("the switchover was refused: %s", output)
@@ -86,7 +86,7 @@ func (r *router) forceTakeoverWithoutTables() {
 	r.waitUntil(10*time.Second, "the takeover", func() bool { return r.findActive() >= 0 })
 }
 
-// POL-4: a committed policy applies to the stale routes of a restarting neighbor.
+// A committed policy applies to the stale routes of a restarting neighbor.
 func TestImportPolicyAfterSwitchover(t *testing.T)        { runPolicyChange(t, true, switchoverDuringRestart) }
 func TestImportPolicyAfterSwitchoverControl(t *testing.T) { runPolicyChange(t, true, restartOnly) }
 func TestImportPolicyAfterCrash(t *testing.T)             { runPolicyChange(t, true, crashDuringRestart) }
@@ -134,7 +134,7 @@ func runPolicyChange(t *testing.T, isImport bool, scenario restartScenario) {
 	}
 }
 
-// NSR-2: after a switchover that was ready, a new session gets every prefix that has a usable path.
+// After a switchover that was ready, a new session gets every prefix that has a usable path.
 func TestNewSessionAfterSwitchover(t *testing.T)        { runNewSession(t, switchoverDuringRestart) }
 func TestNewSessionAfterSwitchoverControl(t *testing.T) { runNewSession(t, restartOnly) }
 func TestNewSessionAfterCrash(t *testing.T)             { runNewSession(t, crashDuringRestart) }
@@ -157,7 +157,7 @@ func runNewSession(t *testing.T, scenario restartScenario) {
 	}
 }
 
-// NSR-1, NSR-2: a switchover that was ready delays no withdrawal between two protected sessions.
+// A switchover that was ready delays no withdrawal between two protected sessions.
 func TestWithdrawalAfterSwitchover(t *testing.T)        { runWithdrawal(t, switchoverDuringRestart) }
 func TestWithdrawalAfterSwitchoverControl(t *testing.T) { runWithdrawal(t, restartOnly) }
 func TestWithdrawalAfterCrash(t *testing.T)             { runWithdrawal(t, crashDuringRestart) }
@@ -174,7 +174,7 @@ func runWithdrawal(t *testing.T, scenario restartScenario) {
 	}
 }
 
-// GR-3, P1: a neighbor's deadline spares the routes that it has resent, also if the helper crashes just before it.
+// P1: a neighbor's deadline spares the routes that it has resent, also if the helper crashes just before it.
 func TestResentRoutesAtDeadline(t *testing.T)        { runResentRoutes(t, func(r *router) { r.killActive() }) }
 func TestResentRoutesAtDeadlineControl(t *testing.T) { runResentRoutes(t, func(*router) {}) }
 func TestResentRoutesWithoutProcessorControl(t *testing.T) {
@@ -207,7 +207,7 @@ func runResentRoutes(t *testing.T, injectFault func(*router)) {
 	r.assertNoProbeLoss(restarting)
 }
 
-// P5, GR-1, CARD-3: a card that was paused when both processors died brings no expired route back.
+// P5: a card that was paused when both processors died brings no expired route back.
 func TestPausedCardRestoresExpiredRoutes(t *testing.T)        { runPausedCard(t, true) }
 func TestPausedCardRestoresExpiredRoutesControl(t *testing.T) { runPausedCard(t, false) }
 
@@ -238,7 +238,7 @@ func runPausedCard(t *testing.T, isPaused bool) {
 	}
 }
 
-// P2, NSR-2: a restarting neighbor's retained path replaces a withdrawn best path, also after a switchover.
+// P2: a restarting neighbor's retained path replaces a withdrawn best path, also after a switchover.
 func TestRetainedPathAfterSwitchover(t *testing.T)        { runRetainedPath(t, switchoverDuringRestart) }
 func TestRetainedPathAfterSwitchoverControl(t *testing.T) { runRetainedPath(t, restartOnly) }
 func TestRetainedPathAfterCrash(t *testing.T)             { runRetainedPath(t, crashDuringRestart) }
@@ -264,7 +264,7 @@ func runRetainedPath(t *testing.T, scenario restartScenario) {
 	}
 }
 
-// NSR-2: a crash after an answer with ready set is hitless. The control requires a second such answer 30 ms later.
+// A crash after an answer with ready set is hitless. The control requires a second such answer 30 ms later.
 func TestCrashWhenReady(t *testing.T)        { runCrashWhenReady(t, false) }
 func TestCrashWhenReadyControl(t *testing.T) { runCrashWhenReady(t, true) }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// NSR-1, P1: a pause of the active processor during the sweep of a full feed is hitless.
+// P1: a pause of the active processor during the sweep of a full feed is hitless.
 func TestPauseDuringExpirySweep(t *testing.T)        { runPauseDuringSweep(t, 450*time.Millisecond) }
 func TestPauseDuringExpirySweepControl(t *testing.T) { runPauseDuringSweep(t, -300*time.Millisecond) }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// GR-11, BGP-3: the Hard Reset of an acknowledged commit that lowers maximum_prefixes must survive a takeover.
+// The Hard Reset of an acknowledged commit that lowers maximum_prefixes must survive a takeover.
 func TestLimitResetBeforeTakeover(t *testing.T) { runLimitResetBeforeTakeover(t, 0) }
 func TestLimitResetBeforeTakeoverControl(t *testing.T) {
 	runLimitResetBeforeTakeover(t, 400*time.Millisecond)
@@ -59,7 +59,7 @@ func runLimitResetBeforeTakeover(t *testing.T, takeoverDelay time.Duration) {
 	}
 }
 
-// GR-11, BGP-3: a crash in the middle of that reset must leave no route of the neighbor, and no pending recovery.
+// A crash in the middle of that reset must leave no route of the neighbor, and no pending recovery.
 func TestCrashInLimitReset(t *testing.T)        { runCrashInLimitReset(t, 0) }
 func TestCrashInLimitResetControl(t *testing.T) { runCrashInLimitReset(t, 400*time.Millisecond) }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// P5, CARD-3: a card whose pause outlasts a neighbor's whole restart keeps and restores none of its routes.
+// P5: a card whose pause outlasts a neighbor's whole restart keeps and restores none of its routes.
 func TestDeadlinePassesDuringCardPause(t *testing.T)        { runWholeRestartInPause(t, true) }
 func TestDeadlinePassesDuringCardPauseControl(t *testing.T) { runWholeRestartInPause(t, false) }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// P5, GR-3: without its processor's help, a card ends exactly the routes that a reconnected neighbor has not resent.
+// P5: without its processor's help, a card ends exactly the routes that a reconnected neighbor has not resent.
 func TestCardSparesResentRoutes(t *testing.T) { runPartialResend(t, (*router).forceTakeover) }
 func TestCardSparesResentRoutesWithoutTables(t *testing.T) {
 	runPartialResend(t, (*router).forceTakeoverWithoutTables)

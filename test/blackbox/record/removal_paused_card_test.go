@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// NSR-12, CFG-4: the removal of a neighbor on a paused card delays the rest of the commit for no other neighbor.
+// The removal of a neighbor on a paused card delays the rest of the commit for no other neighbor.
 func TestRemovalOnPausedCardDelaysNoPolicy(t *testing.T)        { runRemovalOnPausedCard(t, true) }
 func TestRemovalOnPausedCardDelaysNoPolicyControl(t *testing.T) { runRemovalOnPausedCard(t, false) }
 

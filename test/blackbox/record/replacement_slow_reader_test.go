@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// P2, GR-7: the alternatives to an absent neighbor's paths reach a slow reader before its stale timer expires.
+// P2: the alternatives to an absent neighbor's paths reach a slow reader before its stale timer expires.
 func TestAlternativesReachSlowReader(t *testing.T) {
 	runAbsentSourceWithReader(t, 300_000, (*router).killActive)
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// NSR-3, F1: a backup path that its neighbor replaced before a restart does not return from a lagging standby.
+// F1: a backup path that its neighbor replaced before a restart does not return from a lagging standby.
 func TestReplacedBackupIsNotRetained(t *testing.T)        { runReplacedBackup(t, true) }
 func TestReplacedBackupIsNotRetainedControl(t *testing.T) { runReplacedBackup(t, false) }
 

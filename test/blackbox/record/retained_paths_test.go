@@ -35,7 +35,7 @@ func runRetainedPaths(t *testing.T, injectFaults func(r *router, restarting *spe
 	r.waitUntil(5*time.Second, "the table of a new session", hasAllRoutes)
 }
 
-// NSR-2: each new standby gets the paths of a neighbor that is already absent.
+// Each new standby gets the paths of a neighbor that is already absent.
 func TestRetainedPathsSurviveRepeatedTakeovers(t *testing.T) {
 	runRetainedPaths(t, func(r *router, restarting *speaker) {
 		restarting.goOffline(false)

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// NSR-3, F1: a path that a neighbor withdrew before its restart does not return from a lagging standby.
+// F1: a path that a neighbor withdrew before its restart does not return from a lagging standby.
 func TestWithdrawnPathIsNotRetained(t *testing.T)        { runWithdrawnPath(t, true) }
 func TestWithdrawnPathIsNotRetainedControl(t *testing.T) { runWithdrawnPath(t, false) }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// NSR-2, P2: without nonstop routing, an unforced switchover is refused or keeps a restarting neighbor's paths.
+// P2: without nonstop routing, an unforced switchover is refused or keeps a restarting neighbor's paths.
 func TestRetainedPathsWithoutNonstopRouting(t *testing.T) {
 	runTakeoverInRestart(t, false, (*router).requestSwitchover)
 }

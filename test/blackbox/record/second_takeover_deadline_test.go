@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// P5, GR-2: a second crash does not extend the life of routes that have been stale since the first, although their
+// P5: a second crash does not extend the life of routes that have been stale since the first, although their
 // neighbor has left again in between. It has finished its other family, or it reconnects after the second crash.
 func TestSecondCrashKeepsDeadlineOfOneFamily(t *testing.T) { runDeadlineWithRestart(t, true, false) }
 func TestSecondCrashKeepsDeadlineOfOneFamilyControl(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// CARD-2: a card that stays cut off leaves service, if the processor has enough CPU time to change the routes of the other cards.
+// A card that stays cut off leaves service, if the processor has enough CPU time to change the routes of the other cards.
 func TestLongCutOfSlowProcessor(t *testing.T)        { runLongCutOfSlowProcessor(t, true, true) }
 func TestLongCutOfSlowProcessorControl(t *testing.T) { runLongCutOfSlowProcessor(t, false, true) }
 

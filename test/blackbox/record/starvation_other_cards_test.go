@@ -37,7 +37,7 @@ func startTakeoverBesideStarvedCard(r *router, isStarved bool, duration time.Dur
 	return stop
 }
 
-// NSR-12: a slow card delays only its own neighbors, also after a crash.
+// A slow card delays only its own neighbors, also after a crash.
 func TestStarvedCardDelaysNoOtherWithdrawal(t *testing.T) { runWithdrawalBesideStarvedCard(t, true) }
 func TestStarvedCardDelaysNoOtherWithdrawalControl(t *testing.T) {
 	runWithdrawalBesideStarvedCard(t, false)
@@ -65,7 +65,7 @@ func runWithdrawalBesideStarvedCard(t *testing.T, isStarved bool) {
 	}
 }
 
-// P5, GR-6: the routes of a neighbor on a healthy card end at its Restart Time.
+// P5: the routes of a neighbor on a healthy card end at its Restart Time.
 func TestStarvedCardDelaysNoOtherExpiry(t *testing.T)        { runExpiryBesideStarvedCard(t, true) }
 func TestStarvedCardDelaysNoOtherExpiryControl(t *testing.T) { runExpiryBesideStarvedCard(t, false) }
 
@@ -113,7 +113,7 @@ func runRestartBesideStarvedCard(t *testing.T, isStarved bool) {
 	r.assertNoRouteEvents(receiver)
 }
 
-// NSR-1, P2: the sessions of a healthy card survive, however long the grace period is.
+// P2: the sessions of a healthy card survive, however long the grace period is.
 func TestStarvedCardExpiresNoOtherHoldTimer(t *testing.T)        { runLongWaitForStarvedCard(t, true) }
 func TestStarvedCardExpiresNoOtherHoldTimerControl(t *testing.T) { runLongWaitForStarvedCard(t, false) }
 
@@ -131,7 +131,7 @@ func runLongWaitForStarvedCard(t *testing.T, isStarved bool) {
 	}
 }
 
-// CFG-4: an unconfirmed commit rolls back on time.
+// An unconfirmed commit rolls back on time.
 func TestStarvedCardDelaysNoRollback(t *testing.T)        { runRollbackBesideStarvedCard(t, true) }
 func TestStarvedCardDelaysNoRollbackControl(t *testing.T) { runRollbackBesideStarvedCard(t, false) }
 
@@ -167,7 +167,7 @@ func runRollbackBesideStarvedCard(t *testing.T, isStarved bool) {
 	}
 }
 
-// CARD-7: the routes of a failed link on a healthy card are withdrawn.
+// The routes of a failed link on a healthy card are withdrawn.
 func TestStarvedCardDelaysNoOtherClose(t *testing.T)        { runCloseBesideStarvedCard(t, true) }
 func TestStarvedCardDelaysNoOtherCloseControl(t *testing.T) { runCloseBesideStarvedCard(t, false) }
 
@@ -204,7 +204,7 @@ func TestTakeoverWithoutStarvedCardKeepsRoutes(t *testing.T) {
 	r.assertNoRouteEvents(other)
 }
 
-// NSR-2, NSR-12: an unforced switchover is refused, or delays no neighbor of a healthy card.
+// An unforced switchover is refused, or delays no neighbor of a healthy card.
 func TestSwitchoverBesideStarvedCard(t *testing.T)        { runSwitchoverBesideStarvedCard(t, true) }
 func TestSwitchoverBesideStarvedCardControl(t *testing.T) { runSwitchoverBesideStarvedCard(t, false) }
 

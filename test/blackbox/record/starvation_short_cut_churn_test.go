@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// NSR-11, CARD-2: a cut of 1.5 s between a card and a processor that lacks CPU time costs no route, even if another neighbor's routes change.
+// A cut of 1.5 s between a card and a processor that lacks CPU time costs no route, even if another neighbor's routes change.
 func TestShortCutOfStarvedProcessorWithChurn(t *testing.T)        { runShortCutWithChurn(t, true) }
 func TestShortCutOfStarvedProcessorWithChurnControl(t *testing.T) { runShortCutWithChurn(t, false) }
 

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// NSR-11, CARD-2: a cut of 1.5 s between the active processor and a card costs no route, even if either lacks CPU time.
+// A cut of 1.5 s between the active processor and a card costs no route, even if either lacks CPU time.
 func TestShortCutOfStarvedCard(t *testing.T)             { runShortCut(t, false, true, true) }
 func TestShortCutOfStarvedCardControl(t *testing.T)      { runShortCut(t, false, true, false) }
 func TestShortCutOfStarvedProcessor(t *testing.T)        { runShortCut(t, true, true, true) }
@@ -42,7 +42,7 @@ func runShortCut(t *testing.T, starvesProcessor, isStarved, isCut bool) {
 	r.assertNoRouteEvents(r.speakers...)
 }
 
-// CARD-2: a card whose cut outlasts a shortage of CPU time leaves service. Only the other cards report the shortage.
+// A card whose cut outlasts a shortage of CPU time leaves service. Only the other cards report the shortage.
 func TestLongCutOutlastsStarvation(t *testing.T) {
 	if !runInNamespace(t) {
 		return

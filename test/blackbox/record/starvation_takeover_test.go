@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// NSR-1: a protected session without graceful restart survives a crash while its card lacks CPU time.
+// A protected session without graceful restart survives a crash while its card lacks CPU time.
 func TestTakeoverWithStarvedCard(t *testing.T)        { runTakeoverWithStarvedCard(t, true) }
 func TestTakeoverWithStarvedCardControl(t *testing.T) { runTakeoverWithStarvedCard(t, false) }
 
@@ -32,7 +32,7 @@ func runTakeoverWithStarvedCard(t *testing.T, isStarved bool) {
 	r.assertHitless()
 }
 
-// NSR-11: a long shortage of CPU time is not taken for a hung disk.
+// A long shortage of CPU time is not taken for a hung disk.
 func TestLongStarvationKeepsEpoch(t *testing.T) {
 	if !runInNamespace(t) {
 		return

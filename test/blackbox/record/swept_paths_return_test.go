@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// P5, GR-2, NSR-2, NSR-3: routes that ended at a recovery deadline do not return with the next takeover,
+// P5: routes that ended at a recovery deadline do not return with the next takeover,
 // although the later deadline of their neighbor's own restart still runs.
 func TestSweptRoutesStayDeletedAfterCrash(t *testing.T) {
 	runTakeoverAfterSweep(t, (*router).killActive)

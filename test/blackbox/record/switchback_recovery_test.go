@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// GR-5: a processor that has been active before exports a resent prefix at once, like a new process.
+// A processor that has been active before exports a resent prefix at once, like a new process.
 func TestResentPrefixAfterSwitchback(t *testing.T) {
 	runSwitchbackRecovery(t, (*router).requestSwitchover)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// NSR-2: without nonstop routing, the first switchover that is accepted after a neighbor's deadline is hitless.
+// Without nonstop routing, the first switchover that is accepted after a neighbor's deadline is hitless.
 func TestSwitchoverAfterExpiry(t *testing.T)        { runSwitchoverAfterExpiry(t, 0) }
 func TestSwitchoverAfterExpiryControl(t *testing.T) { runSwitchoverAfterExpiry(t, 4*time.Second) }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// P2, GR-5: a commit of a source's import and another neighbor's export costs a slow reader,
+// P2: a commit of a source's import and another neighbor's export costs a slow reader,
 // whose own export is unchanged, no route that the source had resent before that commit.
 func TestCommitAfterResendKeepsSlowReaderRoutes(t *testing.T)        { runCommitAfterResend(t, true) }
 func TestCommitAfterResendKeepsSlowReaderRoutesControl(t *testing.T) { runCommitAfterResend(t, false) }

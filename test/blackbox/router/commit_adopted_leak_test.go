@@ -54,7 +54,7 @@ func checkCrashWithLaggingEvaluation(t *testing.T, options laggingEvaluationOpti
 	assertEqual(t, "the number of the first feed's paths announced to the observer", leakCount.Load(), 0)
 }
 
-// POL-4, NSR-3: a successor whose evaluation lags announces nothing under a config that its predecessor had left.
+// A successor whose evaluation lags announces nothing under a config that its predecessor had left.
 func TestLaggingSuccessorDoesNotLeak(t *testing.T) {
 	checkCrashWithLaggingEvaluation(t, laggingEvaluationOptions{isStandbySlow: true})
 }

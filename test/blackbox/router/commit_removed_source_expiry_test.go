@@ -8,7 +8,7 @@ import (
 )
 
 // checkRemovedSourceExpiry commits a costly import policy, and with removesNeighbor the removal of the best
-// feed. Both processors then die. No route may outlive the grace period of 5 s (GR-1, P5).
+// feed. Both processors then die. No route may outlive the grace period of 5 s (P5).
 func checkRemovedSourceExpiry(t *testing.T, removesNeighbor bool) {
 	r, _, feeds := startCostlyPolicyRouter(t, 3000)
 	if removesNeighbor {

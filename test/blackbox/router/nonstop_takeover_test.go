@@ -196,7 +196,7 @@ func runWithdrawalWhileNeighborRestarts(t *testing.T, restartsNeighbor bool, rep
 	assertEqual(t, "the End-of-RIB count of a new session", newcomer.countEndOfRIBs(), 1)
 }
 
-// requestSwitchover accepts a refusal, as NSR-2 does.
+// requestSwitchover accepts a refusal, since an unforced switchover is either refused or hitless.
 func (r *router) requestSwitchover() {
 	_, err := r.tryCommand("switchover")
 	r.t.Logf("error of nsfr switchover: %v", err)

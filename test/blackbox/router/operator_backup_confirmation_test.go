@@ -23,7 +23,7 @@ func (r *router) lockBackupDirectories(names ...string) {
 	}
 }
 
-// CFG-4: a confirmation that is sent 3 s before the deadline takes effect during a slow backup.
+// A confirmation that is sent 3 s before the deadline takes effect during a slow backup.
 func TestConfirmationDuringSlowBackup(t *testing.T) {
 	runConfirmationDuringBackup(t, processorNames[:]...)
 }

@@ -58,7 +58,7 @@ func checkChangedReceiverAfterResend(t *testing.T, changesFeed bool) {
 	assertEqual(t, "the number of routes that were not resent in the grace period", countMissing(), 0)
 }
 
-// P2, GR-5: a route that both configs send unchanged is resent before the neighbor's stale timer expires.
+// P2: a route that both configs send unchanged is resent before the neighbor's stale timer expires.
 func TestChangedReceiverAfterResendMeetsDeadline(t *testing.T) {
 	checkChangedReceiverAfterResend(t, true)
 }

@@ -53,7 +53,7 @@ func checkChangeAfterRecoveryCommit(t *testing.T, changesExport bool) {
 	}
 }
 
-// GR-5: a neighbor whose export is unchanged is sent each change of a resent prefix at once.
+// A neighbor whose export is unchanged is sent each change of a resent prefix at once.
 func TestChangeAfterRecoveryCommitIsExported(t *testing.T) { checkChangeAfterRecoveryCommit(t, true) }
 func TestChangeAfterRecoveryCommitIsExportedControl(t *testing.T) {
 	checkChangeAfterRecoveryCommit(t, false)

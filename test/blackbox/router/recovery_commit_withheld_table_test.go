@@ -53,7 +53,7 @@ func checkTableAfterRecoveryCommit(t *testing.T, changesExport bool) {
 	assertEqual(t, "the number of routes that were not resent in the grace period", routeCount-receiver.countNonStaleRoutes(), 0)
 }
 
-// P2, GR-5: a neighbor whose export is unchanged is sent the resent prefixes before its stale timer expires.
+// P2: a neighbor whose export is unchanged is sent the resent prefixes before its stale timer expires.
 func TestTableAfterRecoveryCommitMeetsDeadline(t *testing.T) { checkTableAfterRecoveryCommit(t, true) }
 func TestTableAfterRecoveryCommitMeetsDeadlineControl(t *testing.T) {
 	checkTableAfterRecoveryCommit(t, false)

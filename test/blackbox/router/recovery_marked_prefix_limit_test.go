@@ -33,7 +33,7 @@ func checkLimitOfMarkedEntries(t *testing.T, hasReconnected bool) {
 	waitForValue(t, "the FIB size", r.countFIBEntries, 0)
 }
 
-// BGP-3: with stale routes, the limit is twice maximum_prefixes.
+// With stale routes, the limit is twice maximum_prefixes.
 func TestLowerPrefixLimitCountsMarkedEntries(t *testing.T) { checkLimitOfMarkedEntries(t, true) }
 func TestLowerPrefixLimitCountsMarkedEntriesControl(t *testing.T) {
 	checkLimitOfMarkedEntries(t, false)

@@ -35,7 +35,7 @@ func checkWithdrawalsOfUnexportedPrefixes(t *testing.T, hasOldRemovals bool) {
 	}
 }
 
-// NSR-3: a takeover sends no spurious withdrawal.
+// A takeover sends no spurious withdrawal.
 func TestQuietRecoveryAfterOldRemovals(t *testing.T) { checkWithdrawalsOfUnexportedPrefixes(t, true) }
 func TestQuietRecoveryAfterOldRemovalsControl(t *testing.T) {
 	checkWithdrawalsOfUnexportedPrefixes(t, false)

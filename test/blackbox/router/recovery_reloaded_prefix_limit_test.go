@@ -18,7 +18,7 @@ func checkLimitAfterSecondCrash(t *testing.T, limit int) {
 	})
 }
 
-// BGP-3, CFG-11: a neighbor below its limit keeps its session.
+// A neighbor below its limit keeps its session.
 func TestReloadedBackupEntriesExceedNoLowerPrefixLimit(t *testing.T) {
 	checkLimitAfterSecondCrash(t, 9)
 }

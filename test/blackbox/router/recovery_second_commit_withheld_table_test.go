@@ -55,7 +55,7 @@ func checkTableAfterRecoveryCommits(t *testing.T, isSplit bool) {
 	assertEqual(t, "the number of routes that were not resent in the grace period", routeCount-receiver.countNonStaleRoutes(), 0)
 }
 
-// P2, GR-5: a neighbor whose export is unchanged is sent the resent prefixes before its stale timer expires.
+// P2: a neighbor whose export is unchanged is sent the resent prefixes before its stale timer expires.
 func TestTableAfterTwoRecoveryCommitsMeetsDeadline(t *testing.T) {
 	checkTableAfterRecoveryCommits(t, true)
 }

@@ -80,6 +80,6 @@ func checkClearedReplays(t *testing.T, isCleared bool) {
 	assertEqual(t, "the number of announcements of withdrawn prefixes", readState(observer, func(*speakerState) int { return announcementCount }), 0)
 }
 
-// P3, CARD-10: an interrupted replay advertises no route that its neighbor has withdrawn.
+// P3: an interrupted replay advertises no route that its neighbor has withdrawn.
 func TestClearedReplays(t *testing.T)        { checkClearedReplays(t, true) }
 func TestClearedReplaysControl(t *testing.T) { checkClearedReplays(t, false) }

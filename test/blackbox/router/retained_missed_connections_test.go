@@ -51,7 +51,7 @@ func TestTwoMissedConnectionsControl(t *testing.T) {
 	checkMissedConnections(t, speakerOptions{}, 1, true)
 }
 
-// P2, GR-3: so does one without the N bit, for the paths that it has resent on the one missed connection.
+// P2: so does one without the N bit, for the paths that it has resent on the one missed connection.
 func TestMissedConnectionWithoutNotificationBit(t *testing.T) {
 	checkMissedConnections(t, speakerOptions{noNotificationBit: true}, 1, true)
 }
