@@ -4,7 +4,7 @@
 
 CI failed `random`, `expiry-both-processors-dead` and `overlap-chain` at `e171376`, and kept too little output to say why. They passed all of 27 runs
 afterwards, so **their cause is not proven**. They are among the scenarios in which P1 applies longest, to flows that cross the most cards. Three earlier failures
-with a record were late probes without loss, during a measured stall or steal time ([idle loops](bug-hypervisor-delays-probes-in-ci.md) had only lowered that risk).
+with a record were late probes without loss, during a measured stall or steal time ([idle loops](bugs/hypervisor-delays-probes-in-ci.md) had only lowered that risk).
 A run has over 200 scenarios, and one stall of 45 ms in any of them failed it.
 
 That test is wrong: it fails a router for time in which its card had no CPU. It already subtracts the stalls of the sender, so pauses of
@@ -17,7 +17,7 @@ the whole guest for 40 to 95 ms, every 1.5 s, passed 4 runs of 4. A loop that to
 | Repeat a scenario after a stall | Rejected. A rare bug would get a second chance. |
 | Raise the limit, or run on fewer CPUs at once | The first weakens P1. The second doubles the run, and other tenants cause stalls too. |
 | A second forwarding thread on another CPU | Not built. The stalled thread holds the packets that it has read, and a carrier's cards have no hypervisor. |
-| Subtract the stalls of any CPU, as the diagnosis does | Rejected. [The audit's checkers](bug-audit-charges-stalls-to-router.md) showed that a router's own delay can pass that way. |
+| Subtract the stalls of any CPU, as the diagnosis does | Rejected. [The audit's checkers](bugs/audit-charges-stalls-to-router.md) showed that a router's own delay can pass that way. |
 | Judge the same record again, without the stalls of the CPUs to which the probe's own cards were pinned | Chosen |
 
 `lab run` and `lab check` give the same verdicts and exit codes as before. `lab run` adds a line if the second judgment meets every expectation, and CI
