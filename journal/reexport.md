@@ -43,7 +43,7 @@ them: a neighbor lost 34,000 routes. `TestReconnectionWithdrawsNoDeferredRoute` 
 | --- | --- |
 | A re-export owes each neighbor the table. The list took 5 MB of JSON for each, one in a batch, and a standby was not loaded after 19 s. | The active processor sends the exceptions instead. 50 neighbors take 0.8 s. |
 | A new connection took its first watermark from its group, which was behind the standby's journal. | It starts at the last publication. |
-| Copies stopped the log for longer than a transfer may wait, so each starting session overflowed it and lost its protection. | Such a transfer waits for up to 15 s (`474f69d5`). |
+| Copies stopped the log for longer than a transfer may wait, so each starting session overflowed it and lost its protection. | Such a transfer waits for up to 15 s (`474f69d5`). `TestPausedStandbyBlocksImport` then showed that a stopped standby delayed a withdrawal by 13 s, so the wait now ends 3 s after the copy's last progress. |
 | A session that ended during its copy waited for a second round. | Such logs are copied first, and can join the open round. |
 | The standby read nothing for 5 s while it selected an outdated table, and fell behind the cards' journals. | It waits for that for 0.5 s. |
 

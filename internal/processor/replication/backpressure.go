@@ -16,6 +16,7 @@ const (
 	minStandbyRate                              = 16 << 20
 	// The copies of a round delay the batches for longer. A transfer that has filled half of its backlog waits
 	// for roundBackpressureTimeout instead, because an overflow would leave its session unprotected until End-of-RIB.
+	// That ends maxBackpressureTimeout after the round's last progress, so a stopped standby costs no more than otherwise.
 	roundBackpressureTimeout = 15 * time.Second
 )
 
@@ -48,11 +49,12 @@ func (l *Log) getBackpressureTimeout() time.Duration {
 		return 0
 	}
 	age := time.Since(l.entries[l.sentCount].creationTime)
-	if s.round != nil && l.size >= maxLogBacklog/2 {
-		return roundBackpressureTimeout - age
-	}
 	extension := time.Duration(s.backlogSize-s.unsentSize) * time.Second / minStandbyRate
-	return min(backpressureTimeout+extension, maxBackpressureTimeout) - age
+	timeout := min(backpressureTimeout+extension, maxBackpressureTimeout) - age
+	if s.round != nil && l.size >= maxLogBacklog/2 {
+		return max(timeout, min(roundBackpressureTimeout-age, maxBackpressureTimeout-time.Since(s.progressTime)))
+	}
+	return timeout
 }
 
 // wakeImports makes each call of WaitForStandby check its condition. It requires the sender's mutex.

@@ -282,6 +282,7 @@ func (f *feed) waitForAcknowledgement(record func(acknowledgement)) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.progressTime = time.Now()
 	record(answer)
 	for id, reason := range answer.Failures {
 		if failed := f.logs[id]; failed != nil {

@@ -159,6 +159,7 @@ func (f *feed) closeRound() {
 func (s *Sender) finishCopy(id LogID) (isValid bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.progressTime = time.Now()
 	l := s.logs[id]
 	if l == nil || l.state != stateCopying {
 		return false

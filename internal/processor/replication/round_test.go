@@ -24,12 +24,15 @@ func TestTransferWaitsForRoundInsteadOfOverflowing(t *testing.T) {
 			}
 			return time.Since(startTime)
 		}
+		for delay := time.Second; delay <= roundDuration; delay += time.Second {
+			time.AfterFunc(delay, func() { a.feed.finishCopy(a.log.head.Log + 1) })
+		}
 		time.AfterFunc(roundDuration, func() { _ = a.feed.takeLogs(&batch{through: a.sequence}) })
 		if waited := importInput(maxLogBacklog/2 + highWaterMark); waited != roundDuration || a.log.state != stateLoaded {
 			t.Errorf("the import has waited %s and left the state %d, expected %s and no drop", waited, a.log.state, roundDuration)
 		}
-		if waited := importInput(maxLogBacklog); waited != roundBackpressureTimeout || a.log.state != stateAbsent {
-			t.Errorf("a stall has cost %s and left the state %d, expected %s and a drop", waited, a.log.state, roundBackpressureTimeout)
+		if waited := importInput(maxLogBacklog); waited != maxBackpressureTimeout || a.log.state != stateAbsent {
+			t.Errorf("a stall has cost %s and left the state %d, expected %s and a drop", waited, a.log.state, maxBackpressureTimeout)
 		}
 	})
 }
