@@ -80,4 +80,17 @@ These runs had 8 neighbors and 12,000 prefixes. The last two rows are four runs 
 | `53d7983f` | 40 | 240 | 1 | An unprotected session |
 | `53d7983f`; three runs were cut short | 40 | 191 | 5 | Four late flows, in all four runs within the same 5 s; one effect on an unstable neighbor |
 
-**Neither the 1,000 faults nor the 100 at full size were run on this build.**
+On a quiet machine, `e171376` and `80ce4c36` then ran alternately with fresh seeds, each run cut off after 190 s. The two also differ in the benchmark's longer stops.
+
+| | `e171376` | `80ce4c36` |
+| --- | --- | --- |
+| Small table, visible among 1,008 faults | 15 | **3**: two resets, and a loss of 70 ms |
+| 60 x 1M, faults that recovered in each run | 6, 2 and 4 | 2, 4 and 7 |
+| Visible among those | 9 | **6** |
+| Worst recovery of each run | 93, 52 and 4.7 s | 20, 25 and 28 s |
+
+Only 2 of the new build's 12 small runs reached the final comparison of the tables. **No run at full size has finished**, and these are untraced:
+
+- Two ended while waiting for a standby, one apparently for over a minute, because it did not know yet what a neighbor had been sent.
+- The third ended while a neighbor lacked a marker, so starvation by commits is not ruled out.
+- Flows had gaps of 55 to 207 ms.
