@@ -60,3 +60,9 @@ The aim was 100,000 seeds, which needs about seven CPU-hours. With the finished 
 | --- | --- |
 | 101830 | A neighbor without graceful restart closed 26 ms before a crash of a `ready` router. Another neighbor's later withdrawal was then not passed on for at least 2.9 s. By reading the trace, the successor awaited the first neighbor without its paths, and held all withdrawals. |
 | 102382 | A neighbor that returned after the deadline of a third recovery without tables was sent a withdrawal of a prefix that its filter rejects. It was not traced. |
+
+## Maps with pointers as keys
+
+Seed 1 of the race build took one of two courses, the rarer in 9 of 40 runs. I suspected a directory name in the trace, then a collection, and then a new cache in the cost model.
+But Go hashes a pointer key by its address, which varies between runs, and a map of over 8 entries iterates in the order of its hashes. The overlay now gives all
+pointers one hash, as it did for interfaces, and 24 of 24 runs were equal. I did not find out which map it was.

@@ -7,9 +7,10 @@ import (
 
 const maxExcerptLineCount, maxExcerptLineLength = 3, 260
 
-// causePattern matches a violated verdict with its first evidence, the end of a scenario, a failed Go test with its first message,
+// causePattern matches a violated verdict with its first evidence, the end of a scenario, a failed Go test with the message before or after it,
 // a panic and a failed seed.
-var causePattern = regexp.MustCompile(`(?m)^(\S+ +VIOLATED.*\n.*|FAIL \S+: .*|\s*--- FAIL.*\n.*|panic: .*|seed \d+.*)$`)
+var causePattern = regexp.MustCompile(
+	`(?m)^(\S+ +VIOLATED.*\n.*|FAIL \S+: .*|.*_test\.go:\d+: .*\n *--- FAIL.*|\s*--- FAIL.*\n.*|panic: .*|seed \d+.*)$`)
 
 // getExcerpt returns a few lines of a failed job's output that name the cause, or else its last lines.
 func getExcerpt(output []byte) string {

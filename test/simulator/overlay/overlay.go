@@ -21,6 +21,8 @@ var (
 	runtimeAddition string
 	//go:embed sync.go.txt
 	syncAddition string
+	//go:embed maps.go.txt
+	mapsAddition string
 	//go:embed binding.go.txt
 	bindingAddition string
 )
@@ -39,6 +41,11 @@ var edits = []edit{
 	// Addresses vary between runs, so they must not order the children of a context.
 	{"runtime/alg.go", "func interhash(p unsafe.Pointer, h uintptr) uintptr {",
 		"$ if tab := (*iface)(p).tab; tab != nil && tab.Type.Kind() == abi.Pointer { return h }"},
+	// Nor may they order a map with pointers as keys.
+	{"internal/runtime/maps/map.go", "typ.Hasher(", "getSimulatorHasher(typ)("},
+	{"internal/runtime/maps/table.go", "typ.Hasher(", "getSimulatorHasher(typ)("},
+	{"internal/runtime/maps/runtime.go", "typ.Hasher(", "getSimulatorHasher(typ)("},
+	{"internal/runtime/maps/runtime_fast64.go", "typ.Hasher(", "getSimulatorHasher(typ)("},
 	// Nothing depends on real time: preemption, the starvation mode of a mutex, or the garbage collector.
 	{"runtime/proc.go", "if retake(now) != 0 {", "if false {"},
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "$ if simulator.isEnabled { return 1 }"},
@@ -65,6 +72,7 @@ func Generate(goRoot, virtualDirectory, directory string) (path string, err erro
 	getSourcePath := func(file string) string { return filepath.Join(goRoot, "src", file) }
 	texts := map[string]string{
 		getSourcePath("runtime/simulator.go"):                 runtimeAddition,
+		getSourcePath("internal/runtime/maps/simulator.go"):   mapsAddition,
 		getSourcePath("sync/simulator.go"):                    syncAddition,
 		filepath.Join(virtualDirectory, "runtime_binding.go"): bindingAddition,
 	}
