@@ -7,8 +7,8 @@ import (
 
 const maxExcerptLineCount, maxExcerptLineLength = 3, 260
 
-// causePattern matches a violated verdict with its first evidence, the end of a scenario, a failed Go test with the message before or after it,
-// a panic and a failed seed.
+// causePattern matches a violated verdict with its first evidence, the end of a scenario, a failed Go test with the
+// message before or after it, a panic and a failed seed.
 var causePattern = regexp.MustCompile(
 	`(?m)^(\S+ +VIOLATED.*\n.*|FAIL \S+: .*|.*_test\.go:\d+: .*\n *--- FAIL.*|\s*--- FAIL.*\n.*|panic: .*|seed \d+.*)$`)
 
