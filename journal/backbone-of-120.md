@@ -46,11 +46,81 @@ A router reported 0.21 s for a takeover whose markers took 2.3 s, so the router'
 My first version took the churner's lock once for each marker. Among partial feeds a draw takes many attempts, so a churner that had fallen behind held the lock for
 whole batches, and the markers left seconds late. They now take it once, and wait for at most 64 draws.
 
+## Late withdrawals after a missed deadline
+
+With 12 routers, a reflector's neighbors got withdrawals up to 4.8 s after the expiry, which violates P2. **The checker is right, and the reflector lacked CPU time.** It is not fixed.
+I had taken that machine for unsaturated, but it had no idle time for 6 s. IS-IS loses the router 1 s before its BGP deadline, so all 11 others select
+65,000 to 77,000 prefixes anew at once, in three waves, and their standbys do too. That takes about 35 CPU seconds in processors.
+
+The last withdrawals were no later wave: the first change that a customer saw for those prefixes came at 4.6 s too. They were routes with a replacement that
+policy keeps from peers. By the code, a long pass selects those last (`splitByPriority`), and later waves overtake it. That order's share of the delay was not measured.
+
+The same 12 routers on 8 CPUs, with a grace period of 10 s and several expiries in each lab. A script changed priorities or affinities for one expiry at a time.
+
+| Change | Last withdrawal at either reflector's neighbors, after the BGP deadline |
+| --- | --- |
+| None | 6.4 s in the first expiry of a lab, then 3.3, 3.0, 3.1, 3.2 and 3.7 s |
+| The lab at nice 0 instead of 15 | 4.8 s in the first, then 3.0, 4.4, 4.0 and 3.2 s |
+| **That, and 2 CPUs for each of the two reflectors** | **About 0.1 to 0.2 s before it** for the expired routes, which is 0.9 s after IS-IS, in two expiries |
+| Both reflectors' active processors at nice 11 from the deadline on | 4.1 and 3.2 s |
+| Every standby at nice 19 instead of 11 | 2.9 and 3.4 s |
+| Both of the last two | 2.7 and 2.03 s |
+
+So no rank keeps the promise, and none was built. Five more expiries took 0.8 to 5.4 s, and are omitted because the script had mistaken active processors for standbys.
+
+With their own CPUs, one reflector also sent withdrawals at 1.3 and 2.2 s, for 13 sampled prefixes and for one. Those neighbors had been sent the expiry's withdrawal and then another route.
+The checker times such a second withdrawal too, so it can blame a correct router. It cannot tell that route from the expired one, and ignoring it would hide a route that returns.
+
+## The work for each change
+
+Counts marked *measured* come from the records of the runs with 20 and 12 routers. An emulated neighbor keeps the attributes of one prefix in 2,048 or 1,024,
+so they are scaled samples. No record counts what a router receives over iBGP, selects or programs: **those columns are reasoning.**
+
+**One change of the best path**, in N routers of which R are reflectors with C clients each. Every router has 8 cards, a standby and E = 46 to 62 external neighbors.
+
+| Reasoning | Receives | Selects | Programs | Exports |
+| --- | --- | --- | --- | --- |
+| An edge router | 2, one from each reflector | 1 or 2 | 8 or 16 entries | 27 customers, or all 58 neighbors for a customer's route. Twice if the preferred reflector's copy comes second. |
+| A reflector | 1 or 2, from a client or the source's two reflectors | 1 or 2 | 8 or 16 | C clients, up to R - 1 reflectors, and half or all of E |
+| Its standby | The same again | The same again | None | It encodes them too, to record what each neighbor holds. |
+| 30 routers | About 120 imports | 60 to 120 | 240 to 480 | 800 to 1,700, each copied by a processor, a card and the lab |
+
+The second copy is not free even if it loses, since it can become the backup. A burst of 20,000 changes/s, of which half change the best path, thus asks
+30 routers for at least 600,000 selections, 2.4M FIB writes and 8M exported routes a second, before coalescing. A burst of 3.3 s had 66,798 changes of 23,222 prefixes (measured),
+so coalescing saves at most two thirds. The 8 CPUs have 0.13 cores for each router beyond idling and probes.
+
+A withdrawal costs three such waves. Routers export only best paths, so the alternatives are hidden. The withdrawal spreads, then each router with an external path announces it,
+and then all but the winner withdraw theirs. Each edge router programs and exports its own path first.
+
+**A core router's power loss** is mostly not a change of paths. The figures are prefixes for each customer, of 1M, among 20 routers (measured).
+
+| At | Withdrawn | Sent with new attributes | Sent again unchanged | Last UPDATE after |
+| --- | --- | --- | --- | --- |
+| Each of the 8 clients of the lost reflector | 2,000 to 3,000 | 90,000 to 160,000 | **780,000 to 790,000** | 45 s |
+| Each reflector of the other site | 40,000 | 30,000 to 40,000 | **330,000** | 36 s |
+| Each other edge router, without the full one | 2,600 | 70,000 to 130,000 | 13,000 to 38,000 | 32 to 38 s |
+
+New attributes are logged only for the stable half of the table, so that column is doubled. The 62,000 duplicates of the verdict were a sample of the late ones. The loss sent about
+**190M**, against 50M real changes, and the router's return sent as many again. With 12 routers it was 660,000 for each customer of a client.
+
+The cause is in `rib.worker.commitItem`. A route is compared with its predecessor only if both have one source. When a reflector goes, the other's copy of the same path wins.
+It differs only in CLUSTER_LIST, which no external neighbor sees. But the source is new, so the router programs the entry on 8 cards, although its next hop stays,
+and sends it to every customer as an urgent change.
+
+| Redesign (reasoning, none built) | Cuts | Cost |
+| --- | --- | --- |
+| **1. Identify an internal path by its next hop and attributes, without ORIGINATOR_ID and CLUSTER_LIST.** A change between two copies is then no change for external neighbors. | 80% of the exports of a power loss, and the second export of each change in a burst | The comparison must be made once, in selection. That of the publisher runs for each export policy, delays urgent changes, and gives up after 0.5 s. |
+| 2. The same in the FIB: an entry that both reflectors supply names their pair as its source. | The 8 writes for each of those prefixes | Stale marks and deadlines are kept by source, so an entry needs two. |
+| 3. Advertise the best external path, or ADD-PATH from the reflectors. | Two of a withdrawal's three waves, and the time without a route | More paths on every router, and each change of one is sent. |
+| 4. A standby that records exports only at a takeover | Up to half of the processors' time. In an expiry, a reflector's standby used over 0.9 times the CPU time of its active processor (measured). | A slower takeover, which is the product's purpose. |
+
+The first cuts most. None of them fits 30 routers' burst on 8 CPUs, since even one wave of it needs every router to program 8 cards and write to 27 neighbors.
+
 ## What to try next
 
 - The loss of an edge router leaves its prefixes without any route until the others advertise theirs, since they export only best paths. With 20 routers,
   some still had none 7 s after a missed deadline. Advertising the best external path would remove one round.
-- After that deadline, a reflector's neighbors got withdrawals up to 4.8 s late even with 12 routers, which violates P2. That is not traced.
+- Select every prefix that has lost its path before the later waves, also if it has a backup.
 - A standby ranks above an active processor in steady routing (nice 11 against 15), and a takeover no higher than every other standby.
 - Export is unpaced for only 0.3 s after a takeover. On a saturated machine the markers reached the neighbors 0.1 to 1.8 s after the cards.
-- A core router's power loss took over 30 s to converge among 20 routers, and sent 62,000 duplicates to the neighbors in the sample.
+- The first redesign [above](#the-work-for-each-change).

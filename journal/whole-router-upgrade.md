@@ -50,6 +50,14 @@ None of 2,335,214 probes was lost, no session reconnected, and no handover was a
 
 In the first run, nine routers replaced their processors at once, the source of the burst among them. Takeovers took up to 3.3 s, and copying that router's standby 6.2 s.
 The violations that the checker lists fall within that copy. All concern prefixes that the burst had changed earlier (`stable_route_event_count` is 0), and the final
-tables are right. So they look like changes that arrived later than the checker allows, on a saturated machine. That was not traced prefix by prefix.
+tables are right. **They were true changes that arrived 10 to 16 s late**, and the checker allows 10 s. That is not fixed.
+
+- The 12 withdrawals are of two prefixes at one router. Their source had withdrawn them 11.2 s earlier, and announced them again about 1 s after that.
+- Each of the 75 prefixes with an event over 10 s late had changed between 4 s before that source's switchover and 9 s after it. The duplicates fit
+  [the second reflector's copy](backbone-of-120.md#the-work-for-each-change) of such a change, which is sent again. The record does not show which copy won.
+- During the copies, the median delay of a withdrawal was 1 to 4 s at the source's own neighbors, up to 7.7 s at the reflectors', and up to 11.4 s at other edges'.
+  It fell to about 2 s when the last copy ended.
+
+The likely cause is the ranks of a shared machine. Nine routers copied at nice 5, with nine times the weight of the reflectors' routing at nice 15. No run has varied that.
 
 With 2,000 prefixes the rollout stopped at the router with the burst, because four of its neighbors had no accepted route when it was judged. Their feeds are tiny at that size.
