@@ -139,6 +139,7 @@ func (c *card) applySettings(settings *cardlink.Settings, now monotonic.Time) mo
 	}
 	if settings != previous.settings {
 		c.links.setPorts(settings, c.slot)
+		removeLoopbackAddresses(previous.settings, settings)
 	}
 	histories := c.collectHistories()
 	if replaced := c.listPortsOnReplacedInterfaces(); len(replaced) > 0 {

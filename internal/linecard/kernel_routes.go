@@ -40,9 +40,9 @@ func (c *card) maintainKernelRoutes(ctx context.Context) {
 			continue
 		}
 		previous := addresses
-		addresses, wasNeeded = nil, isNeeded
+		addresses, wasNeeded = listKernelAddresses(settings), isNeeded
 		if isNeeded {
-			addresses, repair = settings.Loopback.ListPrefixes(), time.After(kernelRepairInterval)
+			repair = time.After(kernelRepairInterval)
 		}
 		if !c.isLowestLiveCard() {
 			continue
@@ -83,6 +83,23 @@ func (c *card) addLoopbackAddresses(settings *cardlink.Settings) {
 	if c.applied.isAnchor(c.slot) && hasISISInterface(settings) {
 		_ = kernelnet.ReplaceLoopbackAddresses(nil, settings.Loopback.ListPrefixes()) // maintainKernelRoutes reports an error.
 	}
+}
+
+// removeLoopbackAddresses removes those of previous that current lacks. Every card does, since
+// addLoopbackAddresses may have added them after the card in the lowest slot had removed them.
+func removeLoopbackAddresses(previous, current *cardlink.Settings) {
+	remaining := listKernelAddresses(current)
+	isRemaining := func(prefix netip.Prefix) bool { return slices.Contains(remaining, prefix) }
+	removed := slices.DeleteFunc(listKernelAddresses(previous), isRemaining)
+	_ = kernelnet.ReplaceLoopbackAddresses(removed, nil) // maintainKernelRoutes reports an error.
+}
+
+// listKernelAddresses returns the loopback addresses that the kernel needs for settings, which may be nil.
+func listKernelAddresses(settings *cardlink.Settings) []netip.Prefix {
+	if settings == nil || !hasISISInterface(settings) {
+		return nil
+	}
+	return settings.Loopback.ListPrefixes()
 }
 
 func (c *card) isLowestLiveCard() bool {
