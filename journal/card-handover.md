@@ -72,3 +72,10 @@ The worst on two CPUs was 566 ms in a later run.
   got no reply to its probes for 1 s, and 19 packets were lost. With `-tags nodetach`, a session was reset with `port is down`, and the logs were not kept.
   I suspected a real-time thread that spins in the runtime, but sampling found none. With `nodetach`, 576 handovers have passed since the fix, and neither failure recurred in about 550 attempts without it.
   The release build has shown neither.
+
+## The overlap follows the commit
+
+The successor first began to forward before the commit. A model then saw `TestUpgradeSurvivesADeathAtEachStepOfAHandover` lose one ping, in 1 of 4 simultaneous runs.
+By reading, a successor that dies in the overlap takes the packets that it has read with it, so "the old process goes on" was not free of loss. Allowing that loss in
+the test was the other option. The successor now starts its fast path after the commit, and the old process forwards until it has. BFD packets wait in the sockets meanwhile.
+The times above are from before this change.

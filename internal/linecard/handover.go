@@ -26,11 +26,11 @@ import (
 //	step     old process                                    successor
 //	copy     works, and sends the FIB and its changes       builds the FIB
 //	freeze   stops its slow path, sends state and sockets   builds the ports
-//	overlap  forwards, and only transmits BFD               forwards and runs BFD
-//	commit   stops forwarding, tells its peers, exits       starts its slow path
+//	commit   forwards, and only transmits BFD               takes the BFD sessions
+//	overlap  stops forwarding, tells its peers, exits       forwards and runs BFD, and then starts its slow path
 //
-// Invariant: until the commit, the successor only forwards and runs BFD, and the old process only holds locks. So the
-// old process can go on after any failure, and at least one of them forwards at every instant.
+// Invariant: until the commit, the successor reads no packet, and the old process only holds locks. So the old process
+// can go on after any failure with nothing lost. It stops once the successor forwards, so one of them does at every instant.
 const (
 	copyTimeout = 30 * time.Second
 	// The successor has caught up when the batches of one round are below maxFrozenBatchSize, or after maxCatchUpCount rounds.
@@ -148,14 +148,16 @@ func (a *attempt) run(ctx context.Context, startTime time.Time) error {
 			return err
 		}
 	}
-	overlapTime := time.Now()
-	if err := a.overlap(); err != nil {
+	if err := a.sendBFD(); err != nil {
 		return err
 	}
 	reachStep(handover.OldCommit)
 	if err := cmp.Or(ctx.Err(), handover.Send(a.channel, &handoverCommit{})); err != nil {
 		return err
 	}
+	overlapTime := time.Now()
+	_ = a.channel.SetDeadline(overlapTime.Add(frozenTimeout))
+	_ = a.channel.AwaitReply() // The commit is final, whether or not the successor has started to forward.
 	a.stopFastPath()
 	<-a.stopped
 	overlapDuration := time.Since(overlapTime)
@@ -288,7 +290,7 @@ func (a *attempt) exportState(inheritance redundancy.Inheritance, suspension *re
 }
 
 // overlap returns once the successor's fast path runs.
-func (a *attempt) overlap() error {
+func (a *attempt) sendBFD() error {
 	a.resumptions = append(a.resumptions, a.engine.Resume)
 	return a.confirm(handover.Send(a.channel, a.engine.Suspend()))
 }

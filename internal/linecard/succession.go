@@ -51,17 +51,19 @@ func inheritCard(options Options, startFastPath func(*card)) (*card, error) {
 	for _, step := range []func() error{
 		func() error { return s.receiveFIB(replica) },
 		func() error { return s.receiveState(options, replica) },
-		func() error { return s.receiveBFD(startFastPath) },
+		s.receiveBFD,
 	} {
 		if err := channel.Reply(step()); err != nil {
 			return nil, fmt.Errorf("handover: %w", err)
 		}
 	}
-	// The predecessor's own deadline is earlier. If it hangs, this process must not attract packets for an outdated FIB.
+	// The predecessor's own deadline is earlier.
 	_ = channel.SetDeadline(time.Now().Add(frozenTimeout))
 	if _, err := handover.Receive[handoverCommit](channel); err != nil {
 		return nil, fmt.Errorf("handover: the predecessor has not committed: %w", err)
 	}
+	startFastPath(s.card)
+	_ = channel.Reply(nil) // A predecessor that has failed shows in the next read.
 	reachStep(handover.NewCommitted)
 	_ = channel.SetDeadline(time.Now().Add(frozenTimeout))
 	if counters, err := handover.Receive[dataplane.Counters](channel); err == nil {
@@ -155,7 +157,7 @@ func (s *succession) importPorts() error {
 	return nil
 }
 
-func (s *succession) receiveBFD(startFastPath func(*card)) error {
+func (s *succession) receiveBFD() error {
 	sessions, err := handover.Receive[bfd.EngineState](s.channel)
 	if err != nil {
 		return err
@@ -169,8 +171,7 @@ func (s *succession) receiveBFD(startFastPath func(*card)) error {
 			}
 		}
 	}
-	startFastPath(s.card)
-	reachStep(handover.NewRunning)
+	reachStep(handover.NewReady)
 	return nil
 }
 

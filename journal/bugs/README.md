@@ -151,6 +151,7 @@ Design decisions have [their own index](../README.md).
 
 ## Links, BFD and forwarding
 
+- [A removed loopback address stayed in the kernel](anchor-restores-removed-loopback.md)
 - [An AdminDown was lost while the card forced Down](admin-down-while-forced-down.md)
 - [A BFD failure without a processor did not end the restart](bfd-failure-without-processor.md)
 - [A BFD failure overtook the close of a crashed neighbor](bfd-overtakes-close.md)

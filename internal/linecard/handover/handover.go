@@ -34,7 +34,7 @@ const (
 	OldFrozen    = "handover-old-frozen"
 	NewReceived  = "handover-new-received"
 	NewImported  = "handover-new-imported"
-	NewRunning   = "handover-new-running"
+	NewReady     = "handover-new-ready"
 	OldCommit    = "handover-old-commit"
 	OldCommitted = "handover-old-committed"
 	// NewCommitted is the only step at which the loss of the successor is the loss of the card.
@@ -43,7 +43,7 @@ const (
 
 // Failpoints lists them all.
 var Failpoints = []string{
-	OldStarted, NewStarted, NewBuilt, OldDrained, OldFrozen, NewReceived, NewImported, NewRunning, OldCommit, OldCommitted, NewCommitted,
+	OldStarted, NewStarted, NewBuilt, OldDrained, OldFrozen, NewReceived, NewImported, NewReady, OldCommit, OldCommitted, NewCommitted,
 }
 
 const (

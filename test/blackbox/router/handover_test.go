@@ -190,7 +190,7 @@ func TestTakeoverAtEachStepOfAHandover(t *testing.T) {
 	b.useFailpointsBinary()
 	b.start()
 	stopChurn := b.startChurn(100 * time.Millisecond)
-	for _, step := range []string{"new-built", "old-drained", "old-frozen", "new-running", "old-committed"} {
+	for _, step := range []string{"new-built", "old-drained", "old-frozen", "new-ready", "old-committed"} {
 		b.waitUntilReady()
 		previous := b.getRedundancy()
 		finishHandover := b.holdHandover(step)
@@ -209,7 +209,7 @@ func TestCardGoesOnWhenItsSuccessorFails(t *testing.T) {
 	b.start()
 	stopChurn := b.startChurn(50 * time.Millisecond)
 	pid, _ := b.readPID("card-0")
-	for _, step := range []string{"started", "built", "received", "imported", "running", "imported-blocks", "running-blocks"} {
+	for _, step := range []string{"started", "built", "received", "imported", "ready", "imported-blocks", "running-blocks"} {
 		remove := b.setFailpoint("handover-new-" + step)
 		if _, err := b.tryCommand("upgrade", "card", "0"); err == nil || !strings.Contains(err.Error(), "the successor has") {
 			t.Fatalf("at the step %s, the handover has the result %v, expected a failure of the successor", step, err)
@@ -257,7 +257,7 @@ func TestHardClearDuringAHandover(t *testing.T) {
 	b := newHandoverBed(newRouter(t), 1000)
 	b.useFailpointsBinary()
 	b.startWithoutProbes()
-	for index, step := range []string{"old-drained", "old-frozen", "new-running", "old-committed"} {
+	for index, step := range []string{"old-drained", "old-frozen", "new-ready", "old-committed"} {
 		b.waitUntilReady()
 		finishHandover := b.holdHandover(step)
 		var command sync.WaitGroup
