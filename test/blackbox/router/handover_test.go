@@ -209,7 +209,7 @@ func TestCardGoesOnWhenItsSuccessorFails(t *testing.T) {
 	b.start()
 	stopChurn := b.startChurn(50 * time.Millisecond)
 	pid, _ := b.readPID("card-0")
-	for _, step := range []string{"started", "built", "received", "imported", "ready", "imported-blocks", "running-blocks"} {
+	for _, step := range []string{"started", "built", "received", "imported", "ready", "imported-blocks", "ready-blocks"} {
 		remove := b.setFailpoint("handover-new-" + step)
 		if _, err := b.tryCommand("upgrade", "card", "0"); err == nil || !strings.Contains(err.Error(), "the successor has") {
 			t.Fatalf("at the step %s, the handover has the result %v, expected a failure of the successor", step, err)
