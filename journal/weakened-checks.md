@@ -78,3 +78,14 @@ withdrawal removed two live routes for 2 ms. `df868790` fixes the router and res
 | `TestIntervalsFollowTheBacklog` runs on a shared machine, and a default route that is only advertised has no port | Kept | The behavior changed on purpose, and each has a new test. |
 | The tests of protocol versions, of `nsfr upgrade` and of three machines | Stricter | They now cover the cards and ranges of versions. |
 | The example backbones bound `observed_recovery_seconds` instead of `recovery_seconds` | Kept | The latter includes the scenario's restarts of both processors. The bound now omits another router's resend after a reconnection. At `e171376` there was none. |
+
+## The last changes, from `274bef61` to `77eac4ca`
+
+Another model checked these by reading.
+
+| Change | Verdict |
+| --- | --- |
+| The longer stops of the deployed benchmark (`45e63d82`) | **Less strict in one way.** About half of the faults now meet the silence timeout of 1 s, and nearly all did before. The others meet the short one, which few did. Counts from before and after are not comparable. |
+| `TestTransferWaitsForRoundInsteadOfOverflowing` | Its copy now makes progress, as the router requires, and a stall may cost 3 s instead of 15. That left the 15 s untested, so a test was added. A healthy copy of one neighbor that takes over 3 s can now leave a transfer unprotected. |
+| The handover's renamed failpoint | The same limits, but none holds both fast paths any more, or lies between the commit and the start of the successor's. A successor that fails in that start is now a crash of the card, where the old process went on before. |
+| Each card removes a loopback address | After a removal and a quick return of the address, a late card can remove it again, for up to 5 s. |

@@ -37,6 +37,30 @@ func TestTransferWaitsForRoundInsteadOfOverflowing(t *testing.T) {
 	})
 }
 
+func TestProgressOfARoundDelaysATransferOnlyUntilItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readSize = 1 << 20
+		a := startCopyableActive(t)
+		if err := a.feed.startRound(a.feed.beginCopying(a.takeBatch(t, a.sequence).candidates)); err != nil {
+			t.Fatal(err)
+		}
+		defer a.feed.closeRound()
+		a.feed.finishCopy(a.log.head.Log)
+		for delay := time.Second; delay <= 2*roundBackpressureTimeout; delay += time.Second {
+			defer time.AfterFunc(delay, func() { a.feed.finishCopy(a.log.head.Log + 1) }).Stop()
+		}
+		startTime := time.Now()
+		for range maxLogBacklog / readSize {
+			a.log.WaitForStandby(readSize, nil)
+			a.input.Offset += readSize
+			a.log.RecordInput(make([]byte, readSize), a.input)
+		}
+		if waited := time.Since(startTime); waited != roundBackpressureTimeout {
+			t.Errorf("the import has waited %s, expected %s", waited, roundBackpressureTimeout)
+		}
+	})
+}
+
 func TestRoundStaysOpenForALogWithAnUninstalledRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := startCopyableActive(t)
