@@ -171,6 +171,7 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 
 - [baseline](baseline.md): The first run at full scale
 - [worse-runs-of-the-first-release](worse-runs-of-the-first-release.md): The runs of 0.1.0 that led to the fast path
+- [figures-at-274bef61](figures-at-274bef61.md): Every run behind the current figures
 - [figures-of-release-0.3.0](figures-of-release-0.3.0.md): All figures of the last release without nonstop routing
 - [core-redesign-size](core-redesign-size.md): What the core of 0.4.0 removed and added
 - [parity-with-release-0.3.0](parity-with-release-0.3.0.md): Where 0.4.0 was slower than 0.3.0

@@ -1,6 +1,6 @@
 # Every run behind the figures of `274bef61`
 
-A model ran these on quiet 32-vCPU AMD EPYC guests, one guest for each section. The two commits alternated, each run had a random seed, and the checker judged each run.
+A model ran these on quiet 32-vCPU AMD EPYC guests, one guest for each section. The two commits alternated, each run had a random seed, and the checker judged each run of nsfr.
 No run was discarded. Memory is in MiB. [Performance](../docs/performance.md) has the summary.
 
 ## Against `e1713764`
@@ -59,3 +59,7 @@ No promise was violated, and no probe was lost.
 | `274bef61`, `--prefixes 100000 --churn 0` | 47845, 17097, 99200 | 17, 19, 15 ms | 487, 542, 726 | 9.1, 9.2, 9.1 | 1.6, 1.5, 1.6 |
 
 A run of BIRD on that guest did not start, because BIRD was not installed.
+On another guest, Debian's BIRD 2.0.12 ran once with the last row's flags and seed 58417. It recovered in 43.3 s with 687 MiB, after a cold start of 48.9 s.
+The checker does not judge other daemons. BIRD 3.4.1 had taken 49.5 s on 16 busy vCPUs.
+
+Not measured at this commit: 2M prefixes, 500 neighbors, 2 cores, slow neighbors, neighbors without graceful restart, `policy-change` and partial feeds.
