@@ -32,12 +32,17 @@ func runLossOfAllDisks(t *testing.T, keepsSupervisor bool) {
 func TestNewHistoryUnderRunningSupervisor(t *testing.T)        { runLossOfAllDisks(t, true) }
 func TestNewHistoryUnderRunningSupervisorControl(t *testing.T) { runLossOfAllDisks(t, false) }
 
+// removeLivePaths requires that paths exist. rm fails if a running process adds a file to a directory that it has emptied.
+func (r *router) removeLivePaths(paths string) {
+	r.runShell("", "ls -d "+paths+" && { rm -r "+paths+" || rm -rf "+paths+" || rm -rf "+paths+"; }")
+}
+
 // runPIDFileAfterRemoval requires that the pid file, which every runbook reads, names the running standby.
 func runPIDFileAfterRemoval(t *testing.T, removedPath string, replacesSupervisor bool) {
 	r := newRouter(t)
 	r.startRouter()
 	expected, _ := r.readPID("processor-1")
-	r.runShell("", "rm -r "+removedPath)
+	r.removeLivePaths(removedPath)
 	time.Sleep(2 * time.Second)
 	if replacesSupervisor {
 		r.stopSupervisor(syscall.SIGKILL)
@@ -58,7 +63,7 @@ func TestPIDFileOfRemovedDirectoryControl(t *testing.T) {
 func runAdoptionAfterRemoval(t *testing.T, removedPaths string) {
 	r := newRouter(t)
 	r.startRouter()
-	r.runShell("", "rm -r "+removedPaths)
+	r.removeLivePaths(removedPaths)
 	time.Sleep(6 * time.Second)
 	r.stopSupervisor(syscall.SIGKILL)
 	r.startSupervisor()
