@@ -96,3 +96,8 @@ reclassification took the prototype's pass from 10.8 to 5.9 core-seconds, and wa
 violation came 5.03 s after it, and no route differed in the end. No run of the new code had one.
 
 **Untried.** A commit that changes only exports still selects every prefix, which the profile suggests is a quarter of its CPU time.
+
+## Ten fresh seeds
+
+`nsfr bench policy-change` at 60 x 1M ran five times each at `77eac4ca` and `1eb3ee2e`, which have the same router, on an otherwise idle guest.
+No FIB entry, path or advertised route differed in any run. Memory peaked at 2,004 to 2,309 MiB, against a target of 2,048.
