@@ -77,3 +77,4 @@ The testers named here are models. A lead was seen once or found by reading. The
   of a similar guest was later 120 to 910 ms late in three bursts within an hour, under other load, so the test's BFD peer now discounts a stopped CPU. That cause is unproven.
   A trace also showed the cards' real-time threads waiting for the process's memory-map lock on their first touch of a receive buffer, which a starved thread can hold.
 - `relay.TestUrgentByteDoesNotStallTheConnection` stalled once under overload. Linux can answer a read at the urgent mark with EAGAIN while a signal is pending, and no new edge follows.
+- `scheduling.TestRouterPriorityIsRaisedOnlyByDefault` failed once, and then passed 1,500 runs. By reading, a thread that is being created inherits the old nice value before `/proc` lists it, so `forEachThread` can miss it.
