@@ -53,15 +53,22 @@ func ListDrainedTargets(drain config.Drain, router *config.Router) (targets []Dr
 
 func (r *CommitRequest) changesDrain() bool { return r.Drain != nil || r.Undrain != nil }
 
+// keepsDrain reports whether committed has drains, and r is not a merge that sets or removes the key.
+func (r *CommitRequest) keepsDrain(committed *config.Router) bool {
+	return !committed.Drain.IsZero() && (!r.Merge || !config.HasDrainKey([]byte(r.Text)))
+}
+
 // planCandidate returns the text and the config that request asks for. The caller holds parseMutex.
-func (h *processorHandler) planCandidate(request CommitRequest, committed Config, before *config.Router) ([]byte, *config.Router, error) {
+func (h *processorHandler) planCandidate(
+	request CommitRequest, candidateText []byte, committed Config, before *config.Router,
+) ([]byte, *config.Router, error) {
 	var text []byte
 	var err error
 	switch {
 	case !request.changesDrain():
 		var after *config.Router
-		if text, after, err = h.parseCandidate(request, committed.Text, before); err != nil {
-			return nil, nil, err
+		if text, after, err = h.parseCandidate(request, candidateText, before); err != nil || !request.keepsDrain(before) {
+			return text, after, err
 		}
 		kept, err := config.KeepDrain(text, after, before)
 		if kept == nil {

@@ -68,6 +68,8 @@ type commitPlan struct {
 	// text has its secrets restored. Without changes, it is the committed text.
 	text string
 	diff config.Diff
+	// warnings are those of a merge.
+	warnings []string
 	// changesManagement is set if the gateway must apply the commit too.
 	changesManagement bool
 }
@@ -90,7 +92,19 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, err
 	}
-	text, after, err := h.planCandidate(request, committed, before)
+	var merge *yamlfile.MergeResult
+	candidateText := []byte(request.Text)
+	if request.Merge && !request.changesDrain() {
+		if merge, err = config.Merge([]byte(committed.Text), ChangeName, candidateText); err != nil {
+			return commitPlan{}, convertError(err, ErrInvalid)
+		}
+		candidateText = merge.Text
+	}
+	text, after, err := h.planCandidate(request, candidateText, committed, before)
+	var warnings []string
+	if merge != nil {
+		warnings, err = merge.Warnings, merge.Locate(err)
+	}
 	if err == nil {
 		err = config.CheckCommit(before, after)
 	}
@@ -100,7 +114,7 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, convertError(err, ErrInvalid)
 	}
-	plan := commitPlan{committed: committed.Revision, text: committed.Text, diff: h.compareConfigs(before, after)}
+	plan := commitPlan{committed: committed.Revision, text: committed.Text, diff: h.compareConfigs(before, after), warnings: warnings}
 	plan.changesManagement = !before.Management.Equal(after.Management)
 	if len(plan.diff.Changes) > 0 {
 		plan.text = string(text)
@@ -108,16 +122,19 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	return plan, nil
 }
 
-// parseCandidate restores the secrets of request.Text. The text of a rollback has
+// parseCandidate restores the secrets of candidateText, which is request.Text or the result of its merge. The text of a rollback has
 // been committed before, so the rules for new configs do not apply to it.
 func (h *processorHandler) parseCandidate(
-	request CommitRequest, committedText string, committed *config.Router,
+	request CommitRequest, candidateText []byte, committed *config.Router,
 ) (text []byte, candidate *config.Router, err error) {
-	text, name := []byte(request.Text), candidateName
+	text, name := candidateText, candidateName
 	if request.Merge {
 		name = mergedName
-		if text, err = config.Merge([]byte(committedText), ChangeName, text); err != nil {
-			return nil, nil, err
+		// The change may remove a drained target. planCandidate restores the other drains, as for a whole file.
+		if request.keepsDrain(committed) {
+			if text, err = config.ReplaceDrain(text, config.Drain{}); err != nil {
+				return nil, nil, err
+			}
 		}
 	}
 	if request.RollbackTo != 0 {
@@ -194,7 +211,7 @@ func (h *processorHandler) diffConfig(httpRequest *http.Request, request CommitR
 		return DiffResult{}, err
 	}
 	plan, err := h.planCommit(httpRequest.Context(), request)
-	return DiffResult{Revision: plan.committed.Revision, Diff: plan.diff}, err
+	return DiffResult{Revision: plan.committed.Revision, Diff: plan.diff, Warnings: plan.warnings}, err
 }
 
 func (h *processorHandler) commitConfig(httpRequest *http.Request, request CommitRequest) (CommitResult, error) {
@@ -240,7 +257,7 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 	case err != nil:
 		return CommitResult{}, err
 	case len(plan.diff.Changes) == 0:
-		return commitUnchanged(request, plan.committed)
+		return commitUnchanged(request, plan)
 	}
 	revision, err := h.backend.Commit(ctx, planned)
 	if errors.Is(err, ErrConflict) {
@@ -260,16 +277,17 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 	if plan.changesManagement {
 		h.gateway.waitForRevision(ctx, revision.Revision) // `nsfr show management` reports a problem.
 	}
-	return CommitResult{Revision: revision, Diff: plan.diff}, nil
+	return CommitResult{Revision: revision, Diff: plan.diff, Warnings: plan.warnings}, nil
 }
 
-// commitUnchanged answers a request for the settings that committed already has.
+// commitUnchanged answers a request for the settings that plan.committed already has.
 // It has no effect, and leaves a pending rollback in place.
-func commitUnchanged(request CommitRequest, committed Revision) (CommitResult, error) {
+func commitUnchanged(request CommitRequest, plan commitPlan) (CommitResult, error) {
+	committed := plan.committed
 	if request.ExpectedRevision != 0 && request.ExpectedRevision != committed.Revision {
 		return CommitResult{}, Errorf(ErrConflict, "the committed revision is %d, not the expected %d", committed.Revision, request.ExpectedRevision)
 	}
-	return CommitResult{Revision: committed, Unchanged: true}, nil
+	return CommitResult{Revision: committed, Unchanged: true, Warnings: plan.warnings}, nil
 }
 
 type confirmRequest struct {

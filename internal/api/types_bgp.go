@@ -33,6 +33,9 @@ const (
 	StateRestarting  = "Restarting"
 )
 
+// ReasonDisabled is the StateReason of a neighbor that the config disables.
+const ReasonDisabled = "neighbor is disabled"
+
 // Neighbor is the state of one BGP session.
 type Neighbor struct {
 	Address     netip.Addr `json:"address"`

@@ -75,10 +75,14 @@ type CommitResult struct {
 	// which a later one may have replaced.
 	Duplicate bool `json:"duplicate"`
 	config.Diff
+	// Warnings names each removal in a merge that matches nothing.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // DiffResult compares a candidate with the committed Revision.
 type DiffResult struct {
 	Revision uint64 `json:"revision"`
 	config.Diff
+	// Warnings is as in CommitResult.
+	Warnings []string `json:"warnings,omitempty"`
 }

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"nsfr/internal/api"
+	"nsfr/internal/chassis/fabric"
 )
 
 const (
@@ -64,9 +66,25 @@ func newClientCommand(command *cobra.Command, run func(context.Context, invocati
 		}
 		defer client.Close()
 		client.SetReadTimeout(*timeout)
-		return run(ctx, invocation{command, arguments, client})
+		err = run(ctx, invocation{command, arguments, client})
+		if errors.Is(err, api.ErrNotActive) && !isRemoteRequested(command) && isRouterStopped(ctx, client) {
+			return errors.New("the router is not running: `nsfr router --config FILE` starts it")
+		}
+		return err
 	}
 	return command
+}
+
+// isRouterStopped reports whether every process refuses connections. After a crash of both processors, the cards still accept them.
+func isRouterStopped(ctx context.Context, client *api.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, processTimeout)
+	defer cancel()
+	for index := range fabric.ProcessorCount + client.CardCount() {
+		if _, err := client.GetProcess(ctx, fabric.Member(index)); !errors.Is(err, syscall.ECONNREFUSED) {
+			return false
+		}
+	}
+	return true
 }
 
 func openClient(configPath, stateDirectory string) (*api.Client, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +21,7 @@ import (
 var completeYAMLFiles = cobra.FixedCompletions([]string{"yaml", "yml"}, cobra.ShellCompDirectiveFilterFileExt)
 
 func newConfigCommand() *cobra.Command {
-	return newCommandGroup("config", "Check, compare and change the config",
+	group := newCommandGroup("config", "Check, compare and change the config",
 		newConfigCheckCommand(),
 		newConfigShowCommand(),
 		newConfigDiffCommand(),
@@ -29,6 +30,8 @@ func newConfigCommand() *cobra.Command {
 		newConfigHistoryCommand(),
 		newConfigRollbackCommand(),
 	)
+	group.SuggestFor = []string{"check", "commit", "configure", "confirm", "diff", "history", "rollback"}
+	return group
 }
 
 type configCheckResult struct {
@@ -96,10 +99,14 @@ func newConfigShowCommand() *cobra.Command {
 	}, func(output *textOutput, result api.Config) {
 		fmt.Fprint(output.unaligned, result.Text) // Alignment would expand its tabs.
 		_ = output.unaligned.Flush()              // The warnings come last. printResult reports the error.
-		for _, warning := range result.Warnings {
-			fmt.Fprintln(command.ErrOrStderr(), "Warning:", warning)
-		}
+		printWarnings(command, result.Warnings)
 	})
+}
+
+func printWarnings(command *cobra.Command, warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintln(command.ErrOrStderr(), "Warning:", warning)
+	}
 }
 
 func newConfigDiffCommand() *cobra.Command {
@@ -122,6 +129,7 @@ func newConfigDiffCommand() *cobra.Command {
 			return call.client.DiffCommit(ctx, api.CommitRequest{Text: text, Merge: *isMerge})
 		})
 	}, func(output *textOutput, result api.DiffResult) {
+		printWarnings(command, result.Warnings)
 		if len(result.Changes) == 0 {
 			output.printLine("No changes from revision %d", result.Revision)
 			return
@@ -152,13 +160,42 @@ func submitFile[Result any](path string, isMerge bool, submit func(text string) 
 		return result, err
 	}
 	result, err = submit(text)
-	if detail, isInChange := strings.CutPrefix(fmt.Sprint(err), api.ChangeName+":"); isInChange && isMerge {
-		err = api.Errorf(api.ErrInvalid, "%s:%s", path, detail)
-	} else if errors.Is(err, api.ErrInvalid) && !isMerge {
-		_, _, parseError := config.Load(path)
-		err = cmp.Or(parseError, err)
+	if !errors.Is(err, api.ErrInvalid) {
+		return result, err
+	} else if isMerge {
+		return result, api.Errorf(api.ErrInvalid, "%s", locateChangeErrors(err.Error(), path, text))
+	}
+	_, _, parseError := config.Load(path)
+	if err = cmp.Or(parseError, err); isPartialConfig(text) {
+		err = fmt.Errorf("%w\nif %s holds only the settings to change, pass --merge", err, path)
 	}
 	return result, err
+}
+
+// isPartialConfig reports whether text is valid YAML that lacks a setting of every whole config.
+func isPartialConfig(text string) bool {
+	document, err := yamlfile.Parse("", []byte(text))
+	if err != nil {
+		return false
+	}
+	as, _ := document.Find(yamlfile.Path{"as"})
+	return as == nil
+}
+
+// locateChangeErrors gives the errors in message that are about the submitted text the name and the lines of
+// the file at path. Those lines differ if the file has a list that names files.
+func locateChangeErrors(message, path, text string) string {
+	sourceText, _ := yamlfile.ReadFile(path) // The lines then stay those of text.
+	source, sourceError := yamlfile.Parse(path, sourceText)
+	submitted, submittedError := yamlfile.Parse(path, []byte(text))
+	location := regexp.MustCompile(`(?m)^` + api.ChangeName + `:\d*`)
+	return location.ReplaceAllStringFunc(message, func(match string) string {
+		lineText := strings.TrimPrefix(match, api.ChangeName+":")
+		if line, err := strconv.Atoi(lineText); cmp.Or(err, sourceError, submittedError) == nil {
+			lineText = strconv.Itoa(cmp.Or(yamlfile.FindSourceLine(source.Root, submitted.Root, line), line))
+		}
+		return path + ":" + lineText
+	})
 }
 
 func printDiff(output *textOutput, diff config.Diff) {

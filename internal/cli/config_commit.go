@@ -55,7 +55,10 @@ func newCommittingCommand(command *cobra.Command, commit func(context.Context, i
 		}
 		request.RequestID, request.ConfirmSeconds = cmp.Or(request.RequestID, rand.Text()), confirmTimeout.Seconds()
 		return commit(ctx, call, request)
-	}, printCommitResult)
+	}, func(output *textOutput, result api.CommitResult) {
+		printWarnings(command, result.Warnings)
+		printCommitResult(output, result)
+	})
 }
 
 func commitWithRetries(ctx context.Context, client *api.Client, request api.CommitRequest) (api.CommitResult, error) {

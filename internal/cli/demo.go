@@ -78,6 +78,9 @@ func runDemo(command *cobra.Command, modeIndex int) (outcome scenario.Outcome, e
 	command.PrintErrf("Run %d of %d: %s\n", modeIndex+1, len(scenario.DemoModes), mode.Name)
 	cpus = cpus[:min(len(cpus), demoMaximumCPUCount)]
 	outcome, err = demo.Run(command.Context(), runner.Options{RouterCPUs: cpus, EmulatorCPUs: cpus})
+	if err != nil && command.Context().Err() != nil {
+		return outcome, errors.New("the demo was interrupted")
+	}
 	if err != nil && outcome.Result != nil {
 		err = errors.Join(err, printVerdicts(command, outcome.Result, outcome.Directory))
 	}

@@ -20,14 +20,15 @@ func Execute() int {
 	ctx, stop := notifyTermination(os.Args)
 	defer stop()
 	cobra.EnablePrefixMatching = true // As on other routers: "nsfr sh bgp sum".
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "nsfr:", strings.ReplaceAll(err.Error(), "\n", "\n      "))
 		return 1
 	}
 	return 0
 }
 
-func newRootCommand() *cobra.Command {
+// NewRootCommand returns the tree of all commands.
+func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "nsfr",
 		Short:         "A BGP router that keeps forwarding when its route processor fails",
@@ -72,6 +73,17 @@ func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddCommand(commands...)
 }
 
+// equivalentCommands maps subcommands of other routers to the commands that replace them. Cobra's
+// SuggestFor can name only a sibling.
+var equivalentCommands = map[string]string{
+	"nsfr show config":         "nsfr config show",
+	"nsfr show configuration":  "nsfr config show",
+	"nsfr show running-config": "nsfr config show",
+	"nsfr show interface":      "nsfr show ports",
+	"nsfr show interfaces":     "nsfr show ports",
+	"nsfr show version":        "nsfr show processes",
+}
+
 // newCommandGroup returns a command that only holds subcommands. Unlike cobra's
 // default, it fails for an unknown subcommand.
 func newCommandGroup(name, description string, subcommands ...*cobra.Command) *cobra.Command {
@@ -79,10 +91,14 @@ func newCommandGroup(name, description string, subcommands ...*cobra.Command) *c
 		Use:   name,
 		Short: description,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) > 0 {
-				return addUsageHint(command, fmt.Errorf("unknown or ambiguous command %q", arguments[0]))
+			if len(arguments) == 0 {
+				return command.Help()
 			}
-			return command.Help()
+			err := fmt.Errorf("unknown or ambiguous command %q", arguments[0])
+			if equivalent, exists := equivalentCommands[command.CommandPath()+" "+arguments[0]]; exists {
+				return fmt.Errorf("%w: use `%s`", err, equivalent)
+			}
+			return addUsageHint(command, err)
 		},
 	}
 	group.AddCommand(subcommands...)

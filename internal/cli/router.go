@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -26,7 +27,8 @@ func newRouterCommand() *cobra.Command {
 		Use:   "router --config FILE",
 		Short: "Run a router: two route processors and its line cards",
 		Long: "Run a router in the foreground, and respawn any of its processes that exits.\n" +
-			"The config file seeds the first revision. Apply later edits with `nsfr config commit`.",
+			"The config file seeds the first revision.\n" +
+			"Check later edits with `nsfr config diff`, and apply them with `nsfr config commit`.",
 		Example: "  nsfr router --config examples/router.yaml",
 		Args:    acceptArguments(0, 0),
 	}
@@ -41,7 +43,11 @@ func newRouterCommand() *cobra.Command {
 		if logToStderr {
 			options.SharedLog = os.Stderr
 		}
-		return runRouter(command.Context(), configPath, options, *level)
+		err := runRouter(command.Context(), configPath, options, *level)
+		if pathError, ok := errors.AsType[*fs.PathError](err); ok && pathError.Path == configPath && !command.Flags().Changed("config") {
+			return fmt.Errorf("%w\npass --config FILE, or set %s", err, configVariable)
+		}
+		return err
 	}
 	return command
 }
@@ -63,7 +69,10 @@ func runRouter(ctx context.Context, configPath string, options supervisor.Option
 	defer func() { finishLogging(err) }()
 	options.ConfigError = configError
 	options.ReloadConfig = func(reloaded *supervisor.Options) { _, reloaded.ConfigError = loadStartupConfig(configPath, reloaded) }
-	if err := scheduling.RaiseRouterPriority(); err != nil {
+	if err := scheduling.RaiseRouterPriority(); errors.Is(err, fs.ErrPermission) {
+		options.Logger.Info("the router runs at an ordinary priority, so other processes on its CPUs can delay routing",
+			"reason", "a higher one needs CAP_SYS_NICE or `ulimit -e 31`")
+	} else if err != nil {
 		options.Logger.Info("other processes on the router's CPUs can delay routing", "reason", err)
 	}
 	// The concurrent starts of the processes leave a thread each, and a fleet is bounded by kernel.pid_max.

@@ -23,7 +23,7 @@ func newShowSummaryCommand() *cobra.Command {
 func printBGPSummary(output *textOutput, summary api.BGPSummary) {
 	output.printLine("%s, local AS %d, router ID %s", strings.TrimSpace("Router "+summary.Name), summary.AS, summary.RouterID)
 	for _, table := range summary.Tables {
-		output.printLine("%s unicast: %d prefixes, %d paths", table.Family, table.PrefixCount, table.PathCount)
+		output.printLine("%s unicast: %d prefixes, %d paths from BGP and static routes", table.Family, table.PrefixCount, table.PathCount)
 	}
 	for _, target := range summary.Drains {
 		output.printLine("Drained: %s", target.Name)
@@ -63,6 +63,9 @@ func printBGPSummary(output *textOutput, summary api.BGPSummary) {
 		for _, cause := range []string{neighbor.StateReason, neighbor.LastError} {
 			if !neighbor.IsUp() && cause != "" {
 				output.printLine("%s: %s", neighbor.Address, cause)
+			}
+			if cause == api.ReasonDisabled { // The last error would repeat it.
+				break
 			}
 		}
 	}

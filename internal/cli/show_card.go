@@ -13,7 +13,7 @@ import (
 	"nsfr/internal/api"
 )
 
-var fibColumns = columnWidths{24, 16, 16, 0}
+var fibColumns = columnWidths{24, 24, 24, 0}
 
 func newShowFIBCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -27,9 +27,10 @@ func newShowFIBCommand() *cobra.Command {
 		if *slot < 0 || *slot >= call.client.CardCount() {
 			return fmt.Errorf("--card %d is not from 0 to %d", *slot, call.client.CardCount()-1)
 		}
-		header := fibColumns.appendRow(nil, "Prefix", "Port", "Backup", "Source")
+		header := []string{"Prefix", "Port", "Backup", "Source"}
 		if len(call.arguments) == 0 {
-			return printStream(call.command, header, appendFIBRow, func(visit func(api.FIBEntry) error) error {
+			headerRow := fibColumns.appendRow(nil, header...)
+			return printStream(call.command, headerRow, appendFIBRow, func(visit func(api.FIBEntry) error) error {
 				return call.client.WalkFIB(call.command.Context(), *slot, visit)
 			})
 		}
@@ -42,7 +43,8 @@ func newShowFIBCommand() *cobra.Command {
 			return err
 		}
 		return printResult(call.command, entry, func(output *textOutput, entry api.FIBEntry) {
-			fmt.Fprintf(output.writer, "%s", appendFIBRow(header, entry))
+			cells := formatFIBCells(entry)
+			output.printLine("%s\n%s", strings.Join(header, "\t"), strings.Join(cells[:], "\t"))
 			if entry.Resolution != nil {
 				output.printLine("Through %s", formatPaths(entry.Resolution.Paths))
 			}
@@ -51,8 +53,13 @@ func newShowFIBCommand() *cobra.Command {
 }
 
 func appendFIBRow(text []byte, entry api.FIBEntry) []byte {
-	return fibColumns.appendRow(text, entry.Prefix.String(), entry.Port, cmp.Or(entry.Backup, absentValue),
-		formatAddress(entry.Source, "local")+chooseText(entry.Stale, " (stale)", ""))
+	cells := formatFIBCells(entry)
+	return fibColumns.appendRow(text, cells[:]...)
+}
+
+func formatFIBCells(entry api.FIBEntry) [4]string {
+	source := formatAddress(entry.Source, "local") + chooseText(entry.Stale, " (stale)", "")
+	return [4]string{entry.Prefix.String(), cmp.Or(entry.Port, absentValue), cmp.Or(entry.Backup, absentValue), source}
 }
 
 func queryCards(ctx context.Context, call invocation) ([]api.CardStatus, error) {

@@ -101,26 +101,34 @@ func (v *validator) checkMaintenance() {
 // there are none, or if text has a drain key of its own. A file that knows nothing of a maintenance thus does not end it.
 func KeepDrain(text []byte, candidate, committed *Router) ([]byte, error) {
 	kept := committed.Drain.Change(Drain{}, candidate.findUnknownTargets(committed.Drain))
-	if kept.IsZero() {
+	if kept.IsZero() || HasDrainKey(text) {
 		return nil, nil
+	}
+	return ReplaceDrain(text, kept)
+}
+
+// HasDrainKey reports whether text, a whole or partial config, says what is drained. It is false for invalid YAML.
+func HasDrainKey(text []byte) bool {
+	if abridged := abridgeText(text); abridged != nil {
+		text = abridged.text
 	}
 	document, err := yamlfile.Parse("config", text)
 	if err != nil {
-		return nil, err
+		return false
 	}
-	if node, _ := document.Find(path{drainKey}); node != nil {
-		return nil, nil
-	}
-	return replaceDrain(document, kept)
+	node, _ := document.Find(path{drainKey})
+	return node != nil
 }
 
 // ReplaceDrain returns the text of a valid config with drain.
 func ReplaceDrain(text []byte, drain Drain) ([]byte, error) {
-	document, err := yamlfile.Parse("config", text)
-	if err != nil {
-		return nil, err
-	}
-	return replaceDrain(document, drain)
+	return rewriteText(text, func(text []byte) ([]byte, error) {
+		document, err := yamlfile.Parse("config", text)
+		if err != nil {
+			return nil, err
+		}
+		return replaceDrain(document, drain)
+	})
 }
 
 func replaceDrain(document *yamlfile.Document, drain Drain) ([]byte, error) {

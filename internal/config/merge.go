@@ -16,10 +16,18 @@ var mergeKeys = map[reflect.Type]string{
 	reflect.TypeFor[Token]():     "name",
 }
 
-// Merge returns the text of the committed config with the settings of change, as in yamlfile.Merge.
+// Merge returns the committed config with the settings of change, as in yamlfile.Merge.
 // It does not validate the result. Errors call the change name.
-func Merge(committed []byte, name string, change []byte) ([]byte, error) {
-	return rewriteText(committed, func(committed []byte) ([]byte, error) {
-		return yamlfile.Merge(committed, name, change, reflect.TypeFor[Router](), mergeKeys)
+func Merge(committed []byte, name string, change []byte) (result *yamlfile.MergeResult, err error) {
+	text, err := rewriteText(committed, func(committed []byte) (_ []byte, err error) {
+		if result, err = yamlfile.Merge(committed, name, change, reflect.TypeFor[Router](), mergeKeys); err != nil {
+			return nil, err
+		}
+		return result.Text, nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	result.Text = text
+	return result, nil
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"nsfr/internal/platform/yamlfile"
 )
 
 const mergeBase = `# The edge.
@@ -41,11 +43,12 @@ func TestMergeChangesOnlyWhatItNames(t *testing.T) {
 		{"bmp: {stations: [{address: '192.0.2.7:1790', delete: true}]}\n\n", "[]"},
 	} {
 		change, expected := test[0], test[1]
-		text, err := Merge([]byte(mergeBase), "change", []byte(change))
+		merge, err := Merge([]byte(mergeBase), "change", []byte(change))
 		if err != nil {
 			t.Errorf("Merge(%q): %v", change, err)
 			continue
 		}
+		text := merge.Text
 		after, err := Parse("merged", text)
 		if err != nil {
 			t.Errorf("the result of %q is invalid: %v\n%s", change, err, text)
@@ -78,12 +81,61 @@ func TestMergeRefusesAmbiguousChanges(t *testing.T) {
 		"bmp: {stations: [{address: '0.0.0.0:1790'}]}":            "not a unicast address",
 		"bmp: {stations: [{address: '[::1]:1', monitor: [all]}]}": `"all" is neither pre-policy nor post-policy`,
 	} {
-		text, err := Merge([]byte(mergeBase), "change", []byte(change))
+		merge, err := Merge([]byte(mergeBase), "change", []byte(change))
 		if err == nil {
-			_, err = Parse("merged", text)
+			_, err = Parse("merged", merge.Text)
 		}
 		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "SECRET") {
 			t.Errorf("error for %q = %v, expected %s", change, err, expected)
 		}
+	}
+}
+
+func mergeTexts(t *testing.T, base, change string) *yamlfile.MergeResult {
+	t.Helper()
+	merge, err := Merge([]byte(base), "change", []byte(change))
+	if err != nil {
+		t.Fatalf("Merge(%q): %v", change, err)
+	}
+	return merge
+}
+
+func TestMergeWarnsOfRemovalsThatMatchNothing(t *testing.T) {
+	const noItem = `neighbors: no item has the address 192.0.2.22, so "delete" removes nothing`
+	for change, expected := range map[string]string{
+		"neighbors: [{address: 192.0.2.22, delete: true}]":     noItem,
+		"policies: {inbuond: null}":                            `policies: no entry has the name "inbuond", so null removes nothing`,
+		"neighbors: [{address: 192.0.2.2, delete: true}]":      "",
+		"neighbors: [{address: 192.0.2.2, description: null}]": "",
+		"policies: {inbound: null}":                            "",
+	} {
+		if actual := strings.Join(mergeTexts(t, mergeBase, change).Warnings, "\n"); actual != expected {
+			t.Errorf("warnings for %q = %q, expected %q", change, actual, expected)
+		}
+	}
+}
+
+func TestMergeLocatesErrorsInTheChange(t *testing.T) {
+	for change, expected := range map[string]string{
+		"neighbors:\n  - address: 2001:db8::2\n\n    import: absent":                                "change:4: neighbors[0].import: ",
+		"neighbors:\n  - {address: 192.0.2.2, delete: true}\n  - {address: 2001:db8::2, export: x}": "change:3: neighbors[1].export: ",
+		"name: a\nneighbors:\n  - {address: 2001:db8::2, as: null}":                                 "change:3: neighbors[0].as: ",
+		"policies:\n  new:\n    - {action: accept}\n    - {action: maybe}":                          "change:4: policies.new[1].action: ",
+		"policies: {inbound: null}\nneighbors: [{address: 2001:db8::2, import: accept}]":            "merged:8: neighbors[0].import: ",
+	} {
+		merge := mergeTexts(t, mergeBase, change)
+		_, err := Parse("merged", merge.Text)
+		if err = merge.Locate(err); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("error for %q = %v, expected %s", change, err, expected)
+		}
+	}
+}
+
+func TestMergeOfCRLFEqualsThatOfLF(t *testing.T) {
+	const base, change = "# First.\n# Second.\n" + mergeBase + "# Third.\n# Fourth.\nname: a # Fifth.\n", "# Sixth.\n# Seventh.\nbgp: {}\n"
+	convert := strings.NewReplacer("\n", "\r\n").Replace
+	expected := string(mergeTexts(t, base, change).Text)
+	if actual := string(mergeTexts(t, convert(base), convert(change)).Text); actual != expected {
+		t.Errorf("the merge of CRLF texts is\n%s\nexpected\n%s", actual, expected)
 	}
 }

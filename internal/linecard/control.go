@@ -218,7 +218,7 @@ func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
 	}
 	// Logging comes last, so that a slow disk does not delay rerouting.
 	for _, port := range c.ports {
-		port.logChanges(c.logger)
+		port.logChanges(c.logger, c.applied.devices.Devices[port.Ethernet.Device])
 		c.circuits.logChange(c.logger, port)
 	}
 	return next

@@ -31,12 +31,12 @@ var componentFields = map[reflect.Type]string{
 	reflect.TypeFor[circuits](): `byPort; mutex processorLostAt startTunnel`,
 	reflect.TypeFor[relay.Relay](): `rejectedCount neighbors histories connections ended listeners handoffs;
 		endpoint logger revocationCount inputClock isLiveElsewhere succession lastInputTime inputBandwidth listRemovals mutex term
-		anchoredElsewhere changed held`,
+		anchoredElsewhere changed held releaser`,
 	reflect.TypeFor[cardlink.Server](): `ports rejectedCount settings settingsDigest journal;
 		options portsChanged pdus portChangeTime isAttached sequence mutex epoch live changed current stream transfer hasCandidate
-		attachedEpoch expiryTimer filterTimer isExpiryOutdated pauses loss takeoverDeadline candidateDeadline`,
+		attachedEpoch expiryTimer filterTimer isExpiryOutdated pauses loss takeoverDeadline candidateDeadline releaser`,
 	reflect.TypeFor[fib.Replica](): `table directory records position changeCount expiredCount nextHopChangeCount expiryLog removalLog;
-		mutex published builtTable nextHops nextHopsChanged dynamic dynamicChanged releaseTimer unreleasedSize neighborPorts basePorts
+		mutex published builtTable nextHops nextHopsChanged dynamic dynamicChanged releaser neighborPorts basePorts
 		expired`,
 	reflect.TypeFor[dataplane.Plane](): `fabricConn dropCounts localPorts sockets deletedDevices devices neighbors;
 		options authenticator table forwarder monitor pdus mutex ports watched reachable dead socketDropCounts echoWriters ethernet

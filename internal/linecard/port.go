@@ -15,6 +15,7 @@ import (
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/config"
 	"nsfr/internal/linecard/bfd"
+	"nsfr/internal/platform/kernelnet"
 	"nsfr/internal/platform/monotonic"
 	"nsfr/internal/wire/route"
 )
@@ -299,12 +300,17 @@ func (p *port) getBFDPeer(family route.Family) netip.Addr {
 	return p.GetLinkAddress(family).Peer
 }
 
-func (p *port) logChanges(logger *slog.Logger) {
+// logChanges warns if the port is down because its Ethernet device is absent or unusable, which suggests a mistake in the config.
+func (p *port) logChanges(logger *slog.Logger, device kernelnet.Device) {
 	for _, family := range route.Families {
 		p.paths[family].logChange(logger, p.Name, p.getBFDPeer(family))
 	}
 	if reason := p.getDownReason(); reason != p.loggedReason {
 		p.loggedReason = reason
-		logger.Info("port state changed", "port", p.Name, "state", cmp.Or(reason, "up"))
+		log := logger.Info
+		if reason != "" && reason == device.Fault && device.Index == 0 {
+			log = logger.Warn
+		}
+		log("port state changed", "port", p.Name, "state", cmp.Or(reason, "up"))
 	}
 }

@@ -15,7 +15,7 @@ const (
 	runningThreadCount = 1
 	// garbagePercent is low because the FIB holds no pointers, so that a
 	// collection costs little whatever the size of the table.
-	garbagePercent = 25
+	garbagePercent = 10
 	// slowPathNice ranks FIB programming, the relay and heartbeats below every fast
 	// path and above the processors, which produce their work.
 	slowPathNice = 10

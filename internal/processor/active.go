@@ -40,6 +40,7 @@ type active struct {
 	takeover    *takeover
 	reporter    *monitoring.Reporter
 	igp         *igp
+	priority    *priority
 	// exportHistory is nil while it is unknown, and after the recovery. processor.configMutex guards it.
 	exportHistory *exportHistory
 	// endExpiry is set by runAfterExpiry, and may be called repeatedly.
@@ -74,7 +75,7 @@ func (p *processor) runActive(ctx context.Context, term redundancy.Term) error {
 		programmer: cardlink.NewProgrammer(epochContext, p.endpoint, term.Epoch, logger), portsChanged: wait.NewSignal(),
 		configApplied: wait.NewSignal(), igpInputChanged: wait.NewSignal(), expirySwept: wait.NewSignal(), settled: make(chan struct{}),
 	}
-	a.takeover = newTakeover(a)
+	a.takeover, a.priority = newTakeover(a), &p.priority
 	a.reporter = monitoring.NewReporter(epochContext, monitoredRouter{a}, logger)
 	defer a.reporter.Wait()
 	tasks.Go(func() { p.forwardReachability(a) })

@@ -43,7 +43,7 @@ func (p *processor) GetBGPSummary(context.Context) (api.BGPSummary, error) {
 		neighbor.Protected = isEstablished && reason == "" && canContinue
 		neighbor.PortDisabled = current.ports[configured.Port].Disabled || configured.Disabled
 		if configured.Disabled {
-			neighbor.StateReason = "neighbor is disabled"
+			neighbor.StateReason = api.ReasonDisabled
 		}
 		summary.Neighbors = append(summary.Neighbors, neighbor)
 		for _, family := range neighbor.Families {

@@ -8,6 +8,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/rib/decision"
 	"nsfr/internal/wire/route"
 )
 
@@ -32,14 +33,16 @@ func (p *processor) LookupRoute(_ context.Context, prefix netip.Prefix) (api.Rou
 var decisionSteps = []struct{ lost, won string }{
 	{rib.ReasonRecovery, rib.ReasonRecovery},
 	{rib.ReasonLocalRoute, rib.ReasonLocalRoute},
-	{rib.ReasonLocalPreference, "highest local preference"},
-	{rib.ReasonPathLength, "shortest AS path"},
-	{rib.ReasonOrigin, "lowest origin"},
-	{rib.ReasonMED, "the remaining paths lost on MED"},
-	{rib.ReasonInternal, rib.ReasonInternal},
-	{rib.ReasonRouterID, "lowest router ID"},
-	{rib.ReasonClusterList, "shortest cluster list"},
-	{rib.ReasonNeighborAddress, "lowest neighbor address"},
+	{decision.ReasonLocalPreference, "highest local preference"},
+	{decision.ReasonPathLength, "shortest AS path"},
+	{decision.ReasonOrigin, "lowest origin"},
+	{decision.ReasonMED, "the remaining paths lost on MED"},
+	{decision.ReasonInternal, decision.ReasonInternal},
+	{decision.ReasonCost, "lowest IGP cost"},
+	{decision.ReasonRouterID, "lowest router ID"},
+	{decision.ReasonClusterList, "shortest cluster list"},
+	{decision.ReasonNeighborAddress, "lowest neighbor address"},
+	{decision.ReasonExpiry, "copy that is not about to expire"},
 }
 
 // explainBestPath names the last step at which one of the other paths lost.

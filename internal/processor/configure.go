@@ -12,6 +12,7 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/wire/bgp"
+	"nsfr/internal/wire/route"
 )
 
 // topology is one applied layout with its sessions. It is immutable.
@@ -148,6 +149,9 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 	replaced := a.topology.Swap(next) // A session uses it from its first event on.
 	for _, n := range added {
 		n.peer.Start()
+		for _, family := range route.Families {
+			n.scheduleExpiryPreparation(family)
+		}
 	}
 	if replaced != nil && !maps.Equal(replaced.pacedNeighbors, next.pacedNeighbors) {
 		a.bandwidth.RestartWaits()
@@ -159,6 +163,7 @@ func (a *active) startSessions(current *layout, inherited inheritance) {
 // watchPorts gives the cards' reports to the RIB and the standby until the epoch ends.
 func (a *active) watchPorts() {
 	for a.waitForSignal(a.portsChanged) {
+		a.prioritizeImminentExpiries()
 		a.mutex.Lock()
 		ports := a.listRIBPorts(a.tables.layout.ports)
 		a.rib.SetPorts(ports)

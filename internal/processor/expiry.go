@@ -8,6 +8,7 @@ import (
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/replication"
 	"nsfr/internal/wire/route"
 )
 
@@ -30,6 +31,7 @@ func (n *neighbor) runSweep(family route.Family, sweep func()) {
 	}
 	n.mutex.Unlock()
 	if hasExpired {
+		n.active.priority.prioritizeExpiry(time.Now())
 		n.routes.MarkExpired(family)
 	}
 	if sweep(); !n.active.takeover.isComplete(family) {
@@ -37,6 +39,40 @@ func (n *neighbor) runSweep(family route.Family, sweep func()) {
 	}
 	if hasExpired {
 		n.active.expirySwept.Notify()
+	}
+}
+
+// scheduleExpiryPreparation follows the start of a deadline. In the last quarter of the grace period, the stale routes of a loopback
+// neighbor give way to their copies from other reflectors, so that their expiry moves no traffic (journal/reflected-copies.md).
+func (n *neighbor) scheduleExpiryPreparation(family route.Family) {
+	deadline := n.getNextDeadline(family)
+	if deadline.IsZero() || n.active.ctx.Err() != nil {
+		return
+	}
+	current := n.active.topology.Load()
+	if current.neighbors[n.address] != n || !current.config.FindNeighbor(n.address).IsLoopback() {
+		return
+	}
+	time.AfterFunc(time.Until(deadline)-current.config.BGP.GracePeriod/4, func() {
+		switch {
+		case !n.getNextDeadline(family).Equal(deadline):
+			n.scheduleExpiryPreparation(family)
+		case n.active.ctx.Err() == nil && n.active.getNeighbors()[n.address] == n:
+			n.changePaths(replication.RecordPrepareExpiry, family, nil)
+		}
+	})
+}
+
+// prioritizeImminentExpiries precedes a change of the ports. IS-IS gives up a router shortly before the
+// deadline of its BGP session, so the loss of its next hop starts the withdrawal of its routes.
+func (a *active) prioritizeImminentExpiries() {
+	for _, neighbor := range a.getNeighbors() {
+		for _, family := range route.Families {
+			deadline := neighbor.getNextDeadline(family)
+			if !deadline.IsZero() && time.Until(deadline).Abs() < withdrawalTimeout {
+				a.priority.prioritizeExpiry(deadline)
+			}
+		}
 	}
 }
 

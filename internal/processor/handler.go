@@ -125,6 +125,7 @@ func (n *neighbor) RetainStale(family route.Family, deadline time.Time, extensio
 		n.replicated.HasReturned = false
 	})
 	n.adoptedAllStale[family] = true
+	n.scheduleExpiryPreparation(family)
 }
 
 func (n *neighbor) ExtendStale(family route.Family, deadline time.Time) {

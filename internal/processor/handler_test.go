@@ -27,7 +27,7 @@ var (
 // for selection deadlocks.
 func runWithBlockedRIB(t *testing.T, state fib.NeighborFamily, test func(*neighbor)) {
 	synctest.Test(t, func(t *testing.T) {
-		a := &active{ctx: t.Context(), rib: rib.New(rib.Options{Recovering: true})}
+		a := &active{ctx: t.Context(), priority: new(priority), rib: rib.New(rib.Options{Recovering: true})}
 		defer a.rib.Close()
 		a.takeover, a.replication = newTakeover(a), replication.NewSender(a.ctx, a.rib, nil, nil)
 		a.guard, _ = importguard.Open(nil, 0)

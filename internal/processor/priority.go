@@ -3,6 +3,7 @@ package processor
 import (
 	"log/slog"
 	"sync"
+	"time"
 
 	"nsfr/internal/platform/scheduling"
 )
@@ -14,6 +15,9 @@ const (
 	// copyNice ranks both ends of a copy to a standby above the other routers of a shared
 	// machine. A copy is finite, but the longer it takes, the more input it must follow.
 	copyNice = 5
+	// expiryNice ranks the withdrawal of expired routes, which P2 limits, above the search for new paths that the same
+	// loss starts on every other router of a shared machine (journal/expiry-priority.md).
+	expiryNice = 0
 )
 
 // priority sets the nice value of a processor that shares its machine with other
@@ -34,10 +38,14 @@ type priorityState struct {
 	// because a process without a privilege cannot raise its priority again.
 	awaitsCopy bool
 	isCopying  bool
+	// expiryCount counts the calls of prioritizeExpiry whose withdrawals are not overdue yet.
+	expiryCount int
 }
 
 func (s priorityState) getRank() int {
 	switch {
+	case s.expiryCount > 0:
+		return expiryNice
 	case s.isCopying:
 		return copyNice
 	case s.isConverged && !s.awaitsCopy:
@@ -70,6 +78,14 @@ func (p *priority) setCopying(isCopying bool) {
 	p.update(func(state *priorityState) {
 		state.awaitsCopy = state.awaitsCopy && !state.isCopying
 		state.isCopying = isCopying
+	})
+}
+
+// prioritizeExpiry selects expiryNice from now until withdrawalTimeout after deadline.
+func (p *priority) prioritizeExpiry(deadline time.Time) {
+	p.update(func(state *priorityState) { state.expiryCount++ })
+	time.AfterFunc(time.Until(deadline)+withdrawalTimeout, func() {
+		p.update(func(state *priorityState) { state.expiryCount-- })
 	})
 }
 

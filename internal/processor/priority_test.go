@@ -2,6 +2,8 @@ package processor
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"nsfr/internal/platform/scheduling"
 )
@@ -17,4 +19,21 @@ func TestRankIsHighestDuringACopyAndLowestAfterTheFirst(t *testing.T) {
 			t.Errorf("the rank after step %d is %d, expected %d", index, p.state.getRank(), step.expectedRank)
 		}
 	}
+}
+
+func TestExpiryRankLastsUntilTheLastWithdrawalsAreDue(t *testing.T) {
+	t.Setenv(scheduling.SharedMachineVariable, "")
+	synctest.Test(t, func(t *testing.T) {
+		p := priority{state: priorityState{isConverged: true, isCopying: true}}
+		p.prioritizeExpiry(time.Now().Add(time.Second))
+		p.prioritizeExpiry(time.Now())
+		for index, expectedRank := range []int{expiryNice, expiryNice, expiryNice, copyNice} {
+			time.Sleep(900 * time.Millisecond)
+			p.update(func(state *priorityState) {
+				if rank := state.getRank(); rank != expectedRank {
+					t.Errorf("the rank at step %d is %d, expected %d", index, rank, expectedRank)
+				}
+			})
+		}
+	})
 }

@@ -57,7 +57,7 @@ func changesSession(previous, next *config.Router, address netip.Addr) bool {
 	return config.GetResetReason(previous, next, address) != "" || config.GetResetReason(next, previous, address) != ""
 }
 
-// getPolicies returns the policies that a provisional route for neighbor must pass. A nil history lets none pass.
+// getPolicies returns the policies that a restricted route for neighbor must pass. A nil history lets none pass.
 func (h *exportHistory) getPolicies(neighbor netip.Addr) []*policy.Policy {
 	if h == nil || h.policies[neighbor] == nil {
 		return []*policy.Policy{policy.RejectAll}
@@ -69,7 +69,7 @@ func (h *exportHistory) hasChangedImport(neighbor netip.Addr) bool {
 	return h == nil || !h.hasSameImport[neighbor]
 }
 
-// restrictExport makes the routes of a recovery provisional if current may choose other sources than the installed ones.
+// restrictExport makes the routes of a recovery restricted if current may choose other sources than the installed ones.
 // It precedes the first export under current. The caller holds configMutex.
 func (a *active) restrictExport(current compiledConfig, selectedRevision uint64) {
 	if a.takeover.hasEnded() {

@@ -40,7 +40,7 @@ func TestHistoryKeepsExportPoliciesOfAnUnchangedSession(t *testing.T) {
 			t.Errorf("the history up to revision %d is %q, expected %q", step.revision, actual, step.expected)
 		}
 		if (history == nil || history.policies[receiver] == nil) && history.getPolicies(receiver)[0] != policy.RejectAll {
-			t.Errorf("revision %d lets provisional routes pass, although the neighbor's earlier policies are unknown", step.revision)
+			t.Errorf("revision %d lets restricted routes pass, although the neighbor's earlier policies are unknown", step.revision)
 		}
 	}
 }

@@ -134,7 +134,7 @@ type exportWriter struct {
 	getMaxWriteSize func() int
 }
 
-// GetMaxWriteSize implements rib.WriteSizeLimiter.
+// GetMaxWriteSize implements export.WriteSizeLimiter.
 func (w exportWriter) GetMaxWriteSize() int { return w.getMaxWriteSize() }
 
 func (w exportWriter) Write(messages []byte) (int, error) {
@@ -144,7 +144,7 @@ func (w exportWriter) Write(messages []byte) (int, error) {
 	return w.writer.Write(messages)
 }
 
-// WriteWithWatermarks implements rib.WatermarkWriter.
+// WriteWithWatermarks implements export.WatermarkWriter.
 func (w exportWriter) WriteWithWatermarks(messages []byte, watermarks replication.Watermarks) error {
 	_, err := w.Write(replication.AppendWatermarks(messages, watermarks))
 	return err

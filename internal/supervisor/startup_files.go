@@ -158,7 +158,8 @@ func (m *localMachine) selectStartupFiles(
 	case files.StartupConfig == nil:
 		files.StartupConfig = options.StartupConfig
 	case !bytes.Equal(files.StartupConfig, options.StartupConfig):
-		options.Logger.Warn("the config file has changed since the first start: the router runs its committed config, and `nsfr config commit` applies the file")
+		options.Logger.Warn("the router runs its committed config, not the config file, which was edited after the first start: " +
+			"`nsfr config diff FILE` shows whether they differ. A commit of the whole file removes what it lacks, such as merged changes")
 	}
 	return files, history, err
 }

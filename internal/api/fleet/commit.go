@@ -122,10 +122,10 @@ func (c *Commit) Plan(ctx context.Context, router Target, origin string) (Plan, 
 	}
 	diff, err := router.DiffCommit(ctx, request)
 	if err != nil || len(diff.Changes) == 0 {
-		return Plan{}, err
+		return Plan{Warnings: diff.Warnings}, err
 	}
 	return Plan{
-		Origin: strconv.FormatUint(diff.Revision, 10), IsDisruptive: len(diff.Resets) > 0,
+		Origin: strconv.FormatUint(diff.Revision, 10), IsDisruptive: len(diff.Resets) > 0, Warnings: diff.Warnings,
 		Summary: fmt.Sprintf("%d changes to revision %d, %d session resets", len(diff.Changes), diff.Revision, len(diff.Resets)),
 	}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -52,6 +53,8 @@ type Plan struct {
 	Summary string
 	// IsDisruptive is set if the router is expected to get worse for a while.
 	IsDisruptive bool
+	// Warnings do not stop the rollout.
+	Warnings []string
 }
 
 // Options set the pace of a rollout, and what counts as worse.
@@ -145,12 +148,27 @@ func (r *Rollout) check(ctx context.Context) ([]*step, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the check has failed, so no router was changed (--exclude leaves routers out):\n%w", err)
 	}
+	r.reportWarnings(steps)
 	return slices.DeleteFunc(steps, func(s *step) bool {
 		if s.plan.Origin == "" {
 			*s.progress = Progress{Name: s.router.Name, Phase: PhaseUnchanged}
 		}
 		return s.plan.Origin == ""
 	}), nil
+}
+
+// reportWarnings reports each distinct warning of the plans once.
+func (r *Rollout) reportWarnings(steps []*step) {
+	routerNames := map[string][]string{}
+	for _, s := range steps {
+		for _, warning := range s.plan.Warnings {
+			routerNames[warning] = append(routerNames[warning], s.router.Name)
+		}
+	}
+	for _, warning := range slices.Sorted(maps.Keys(routerNames)) {
+		names := routerNames[warning]
+		r.Report(fmt.Sprintf("Warning on %d of %d routers, such as %s: %s", len(names), len(steps), names[0], warning))
+	}
 }
 
 func (r *Rollout) plan(ctx context.Context, s *step, router Target) (Plan, error) {

@@ -108,6 +108,9 @@ func listStatuses(ctx context.Context, client *api.Client, cardCount int) (statu
 		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 		status, memberError := client.GetExecutableStatus(ctx, member)
 		cancel()
+		if errors.Is(memberError, api.ErrNotFound) {
+			return nil, fmt.Errorf("%s runs release 0.5.0 or an earlier one, so install the executable and restart the router", member)
+		}
 		statuses, err = append(statuses, status), errors.Join(err, memberError)
 	}
 	return statuses, err

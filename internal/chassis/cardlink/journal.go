@@ -29,6 +29,14 @@ func newJournal(status fib.Status) *journal {
 	return &journal{start: status.Position.Sequence, startDigest: status.Digest}
 }
 
+// getSize returns 0 for a nil journal.
+func (j *journal) getSize() int {
+	if j == nil {
+		return 0
+	}
+	return j.size
+}
+
 func (j *journal) append(batch RouteBatch, maxSize int) {
 	j.batches, j.size = append(j.batches, batch), j.size+len(batch)
 	for j.size > maxSize {

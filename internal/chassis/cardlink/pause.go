@@ -21,6 +21,8 @@ type pauseTracker struct {
 	attachTime, updateTime time.Time
 	// total is the duration of all pauses, and confirmed the total that the processor has echoed.
 	total, confirmed time.Duration
+	// pauseStart is zero, or the start of the first pause since the processor last confirmed one.
+	pauseStart time.Time
 }
 
 // begin follows the attachment. The deadlines of the reconciliation are late by any pause from then on.
@@ -36,7 +38,7 @@ func (p *pauseTracker) update(now time.Time) (total, unconfirmed time.Duration) 
 	defer p.mutex.Unlock()
 	previous := cmp.Or(p.updateTime, p.attachTime)
 	if gap := now.Sub(previous); !previous.IsZero() && gap > 2*pauseCheckInterval {
-		p.total += gap
+		p.total, p.pauseStart = p.total+gap, cmp.Or(p.pauseStart, previous)
 	}
 	p.updateTime = now
 	return p.total, p.total - p.confirmed
@@ -45,6 +47,9 @@ func (p *pauseTracker) update(now time.Time) (total, unconfirmed time.Duration) 
 func (p *pauseTracker) confirm(total time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if total > p.confirmed {
+		p.pauseStart = time.Time{}
+	}
 	p.confirmed = min(total, p.total)
 }
 
@@ -71,12 +76,13 @@ type lossInterval struct {
 }
 
 // getLossInterval dates a loss that is noticed at now. isTracked is false before the first update.
+// The interval covers every unconfirmed pause, and the time in which the card has read its backlog since.
 func (p *pauseTracker) getLossInterval(now time.Time) (loss lossInterval, isTracked bool) {
 	p.mutex.Lock()
-	isTracked = !p.updateTime.IsZero()
+	isTracked, pauseStart := !p.updateTime.IsZero(), cmp.Or(p.pauseStart, now)
 	p.mutex.Unlock()
 	_, unconfirmed := p.update(now)
-	return lossInterval{fib.Deadline{Time: now}, unconfirmed}, isTracked
+	return lossInterval{fib.Deadline{Time: now}, max(unconfirmed, now.Sub(pauseStart))}, isTracked
 }
 
 // getDetectionDelay returns by how much a pause has delayed the grace period of s: the time since the

@@ -26,3 +26,21 @@ func TestSourceOrderAfterPause(t *testing.T) {
 		}
 	}
 }
+
+// The other cards lose the processor as the pause begins, and this one reads its backlog before it notices.
+func TestLossIntervalCoversThePauseAndTheBacklog(t *testing.T) {
+	const pauseDuration, backlogDuration = 14 * time.Second, 20 * time.Millisecond
+	start := time.Now()
+	var pauses pauseTracker
+	pauses.update(start)
+	total, _ := pauses.update(start.Add(pauseDuration))
+	other, end := lossInterval{End: fib.Deadline{Time: start.Add(time.Millisecond)}}, start.Add(pauseDuration+backlogDuration)
+	loss, _ := pauses.getLossInterval(end)
+	if delay, expected := loss.getDelayAfter(other), end.Sub(other.End.Time); delay != expected {
+		t.Errorf("the delay after the other card's loss is %v, expected %v", delay, expected)
+	}
+	pauses.confirm(total)
+	if loss, _ = pauses.getLossInterval(end); loss.PauseDuration != 0 {
+		t.Errorf("PauseDuration is %v after the processor has confirmed the pause, expected 0", loss.PauseDuration)
+	}
+}

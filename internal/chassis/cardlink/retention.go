@@ -2,6 +2,7 @@ package cardlink
 
 import (
 	"bytes"
+	"math"
 
 	"nsfr/internal/chassis/fabric"
 )
@@ -61,15 +62,22 @@ func (p *Programmer) ReadJournal(after uint64) (batches []RouteBatch, through ui
 // FitsCardJournal reports whether a card's journal has room for every route batch so far
 // after the sequence after. Unlike a card's Retained, the result is never outdated. It
 // leaves a reserve for the batches between the call and a crash.
-func (p *Programmer) FitsCardJournal(after uint64) bool {
+func (p *Programmer) FitsCardJournal(after uint64) bool { return p.GetCardJournalUse(after) <= 0.75 }
+
+// GetCardJournalUse returns the fraction of a card's journal that the route batches after the sequence after take.
+// It is infinite if some are gone.
+func (p *Programmer) GetCardJournalUse(after uint64) float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	batches, isComplete := p.journal.listBetween(max(after, p.startSequence), p.sequence)
+	if !isComplete {
+		return math.Inf(1)
+	}
 	size := 0
 	for _, batch := range batches {
 		size += len(batch)
 	}
-	return isComplete && size <= maxCardJournalSize*3/4
+	return float64(size) / maxCardJournalSize
 }
 
 // PauseRoutes makes Program block until resume is called.

@@ -13,6 +13,7 @@ import (
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/fib"
+	"nsfr/internal/platform/collector"
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/tcp"
 	"nsfr/internal/platform/wait"
@@ -72,6 +73,7 @@ type Server struct {
 	rejectedCount  atomic.Uint64
 	isAttached     atomic.Bool
 	sequence       atomic.Uint64
+	releaser       collector.Releaser
 
 	// mutex is held while a frame is applied, so no frame applies after its fence.
 	mutex   sync.Mutex

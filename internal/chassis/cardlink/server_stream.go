@@ -228,14 +228,7 @@ func (s *serverStream) applyRetention(payload []byte) error {
 	}
 	var retained Retained
 	err := s.server.runIfCurrent(s.connection, func() error {
-		switch {
-		case !retention.KeepsJournal:
-			s.server.journal = nil
-		case s.server.journal == nil:
-			s.server.journal = newJournal(s.server.options.Replica.GetStatus())
-		default:
-			s.server.journal.trim(retention.Sequence, 0)
-		}
+		s.server.retainJournal(retention)
 		retained = s.server.describeJournal()
 		retained.Connections = s.server.options.Relay.Retain(s.epoch, retention.InputOffsets, retention.Unprotected...)
 		return nil
@@ -244,6 +237,24 @@ func (s *serverStream) applyRetention(payload []byte) error {
 		_ = s.write(frameRetained, encodeJSON(retained)) // Only the next read ends the stream.
 	}
 	return err
+}
+
+// retainJournal requires mutex.
+func (s *Server) retainJournal(retention Retention) {
+	// minBulkSize exceeds the batches of a burst between two retentions.
+	const minBulkSize = 1 << 20
+	freedSize := s.journal.getSize()
+	switch {
+	case !retention.KeepsJournal:
+		s.journal = nil
+	case s.journal == nil:
+		s.journal = newJournal(s.options.Replica.GetStatus())
+	default:
+		s.journal.trim(retention.Sequence, 0)
+	}
+	if freedSize -= s.journal.getSize(); freedSize >= minBulkSize {
+		s.releaser.AddGarbage(freedSize)
+	}
 }
 
 // writeJournal answers frameReadJournal.

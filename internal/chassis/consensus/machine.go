@@ -12,7 +12,19 @@
 //	               ^-------------------------'
 //
 // A caller reports events through the methods of Machine, then calls Advance
-// and carries out the Actions. docs/redundancy.md has the safety argument.
+// and carries out the Actions.
+//
+// # Why an acknowledged commit survives
+//
+//  1. A majority has fsynced its Version, in the epoch that published it.
+//  2. Every later election needs a majority too, so the winner hears of that version or a later one. Learning
+//     (learning.go) keeps that true when disks are lost.
+//  3. A processor may win only if it holds that version's snapshot.
+//  4. The winner commits the config again under its own epoch, and answers no read until then. A version that its
+//     predecessor published but no voter had can therefore not reappear.
+//
+// Timeouts only tell a replaced processor when to stop. The one timing assumption is that the monotonic clocks of the
+// processes run at the same rate.
 package consensus
 
 import (

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/collector"
@@ -18,13 +17,8 @@ import (
 // maxRetiredCount bounds the replaced nodes that a descheduled lookup keeps in memory.
 const maxRetiredCount = 1024
 
-// The process returns its garbage to the operating system memoryReleaseDelay after a
-// compaction, or after the last of bulkSize bytes of changes in large batches. An
-// idle one would otherwise keep the replaced tables and its buffers for minutes.
-const (
-	memoryReleaseDelay       = 500 * time.Millisecond
-	largeBatchSize, bulkSize = 512 * ipv4ChangeSize, 256 << 10 * ipv4ChangeSize
-)
+// largeBatchSize is the size from which the changes of a batch count as garbage of bulk work.
+const largeBatchSize = 512 * ipv4ChangeSize
 
 // Position identifies a batch. An epoch continues the sequence of the FIB that it took over.
 type Position struct {
@@ -109,11 +103,9 @@ type Replica struct {
 	expiredCount       uint64
 	expiryLog          expiryLog
 	removalLog         removalLog
-	releaseTimer       *time.Timer
-	// unreleasedSize is the size of the large batches since releaseTimer last fired.
-	unreleasedSize atomic.Int64
-	neighborPorts  map[netip.Addr]route.PortID
-	basePorts      map[route.PortID]route.PortID
+	releaser           collector.Releaser
+	neighborPorts      map[netip.Addr]route.PortID
+	basePorts          map[route.PortID]route.PortID
 	// expired is the working memory of newExpiryTest.
 	expired expiredEntries
 }
@@ -329,22 +321,12 @@ func (r *Replica) applyChanges(changes Changes, annotations Annotations, isExpir
 	r.expiryLog.addRecord(expired)
 	if r.table.arena.isFragmented() {
 		r.replaceTable(r.table.compact())
-		r.scheduleMemoryRelease()
+		r.releaser.AddGarbage(collector.MinReleaseSize)
 	}
-	if len(changes) >= largeBatchSize && r.unreleasedSize.Add(int64(len(changes))) >= bulkSize {
-		r.scheduleMemoryRelease()
+	if len(changes) >= largeBatchSize {
+		r.releaser.AddGarbage(len(changes))
 	}
 	return err
-}
-
-func (r *Replica) scheduleMemoryRelease() {
-	if r.releaseTimer != nil {
-		r.releaseTimer.Stop()
-	}
-	r.releaseTimer = time.AfterFunc(memoryReleaseDelay, func() {
-		r.unreleasedSize.Store(0)
-		collector.ReleaseGarbage()
-	})
 }
 
 // reclaimNodes frees the replaced nodes unless a lookup is in progress. It waits

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/collector"
 	"nsfr/internal/wire/route"
 )
 
@@ -204,7 +205,7 @@ func TestIdleReplicaReleasesTheMemoryOfRemovedRoutes(t *testing.T) {
 		applyToLeakedRoutes(neighborEntry)
 		peakGrowth := getResidentHeapSize() - initialSize
 		applyToLeakedRoutes(route.Entry{})
-		time.Sleep(2 * memoryReleaseDelay)
+		time.Sleep(2 * collector.ReleaseDelay)
 		if growth := getResidentHeapSize() - initialSize; growth > peakGrowth/2 {
 			t.Errorf("the heap keeps %d of the %d bytes that the routes took, expected at most half", growth, peakGrowth)
 		}

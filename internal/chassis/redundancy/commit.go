@@ -140,6 +140,17 @@ func (n *Node) waitForProcessorVotes(ctx context.Context, revision uint64) error
 
 // Commit returns nil once both processors have fsynced the config, they and a majority
 // have fsynced its version, and OnConfig has returned. The caller validates the text.
+//
+//	Step                                               Error if it fails         Failpoints
+//	1. A majority confirms the epoch, and the          ErrNotActive, ErrRefused  commit-before-store
+//	   standby that it is synchronized.
+//	2. This processor fsyncs the snapshot.             ErrRefused                commit-after-store
+//	3. The standby fsyncs and compiles it, and a       ErrRefused                standby-before-store, standby-after-store,
+//	   majority reports working disks.                                           commit-after-standby
+//	4. The version is published, and a majority        ErrOutcomeUnknown         commit-after-publish, vote-before-store,
+//	   fsyncs it.                                                                vote-after-store
+//	5. OnConfig runs, and each processor that has      ErrOutcomeUnknown         commit-before-acknowledge
+//	   not failed fsyncs the version.
 func (n *Node) Commit(ctx context.Context, request configstore.Request) (configstore.Result, error) {
 	var result configstore.Result
 	err := n.runExclusive(ctx, func(point readPoint) (err error) {

@@ -35,7 +35,18 @@ import (
 	"nsfr/internal/platform/watchdog"
 )
 
-// DirectoryName is the subdirectory of a state directory that a Node owns.
+// DirectoryName is the subdirectory of a state directory that a Node owns. A card has only the first two of its files:
+//
+//	history-ID              empty; beside a vote of another history, it marks that vote as a copied backup
+//	vote                    the history ID, and the highest epoch and version, in two slots (votefile.go)
+//	generation-RANDOM       empty; a second one marks the vote as a copied backup (generation.go)
+//	REVISION-HASH.snapshot  a configstore.Snapshot as JSON
+//	HASH.config             a config text, unmodified and named by its SHA-256 hash
+//	restore                 the vote of a backup, until it is restored or refused
+//	switchovers             past elections as JSON; an unreadable one is renamed to switchovers.damaged
+//	switchovers.copy        the same, written first
+//
+// All but the texts and the empty files have the envelope of package statefile.
 const DirectoryName = "redundancy"
 
 // Node is one process's part in elections and commits. It is safe for

@@ -8,7 +8,79 @@
 // compares one kind of observation with the oracle or the timeline, and adds to
 // the counter of a verdict.
 //
-// docs/checker.md states the rules.
+// docs/checker.md describes the verdicts and the measurements.
+//
+// # Windows
+//
+// Churn and faults continue while the lab observes, so each observation has a window (view.go). It starts 5 s before the
+// observation, or 5 s before a restart that was in progress in that time. Earlier events must have taken effect, and those
+// within the window may have. A prefix is excluded if a neighbor changed it within the window, which for probes and
+// withdrawals starts another 5 s earlier. It is also excluded if its route depends on a commit within the window, or on a
+// session that may be up or down. Around the restart of a router without links, a changed prefix is still judged for
+// withdrawals (isAlwaysAdvertised).
+//
+// # Faults
+//
+// The kind of a fault decides which routes are expected:
+//
+//	takeover         All. Changes may wait for the detection and for the End-of-RIB of each reconnected
+//	                 neighbor, at most for the grace period.
+//	control-outage   All until the grace period ends, and then no BGP route through the router. Each
+//	                 connection must close within 3.5 s, or its neighbor's timer would start too late.
+//	standby-outage,  All
+//	redundant
+//	link-cut,        The affected sessions are down from the detection until the repair, and up once
+//	card-outage,     they have resent their tables. After repeated BFD failures, a link may be held down.
+//	router-outage
+//	neighbor,        Those that RFC 4724 and 8538 prescribe for the messages that the emulated
+//	behavior         neighbor has logged
+//	degradation      The sessions that it concerns may be down until the repair. Changes may wait until
+//	                 then, and the cards' tables are not compared.
+//
+// A degradation concerns these sessions:
+//
+//	one card, or its fabric to the active processor   those of that card
+//	the fabric between cards                          those of the card that loses more peers, or of both
+//	the active processor, or its link to the standby  only those with a fault of their own
+//	an external fault with ports                      those of the ports
+//	any other, one that leaves no majority without    all
+//	the standby, or one that overlaps another
+//
+// A connection must continue if the router reported nonstop_routing_ready directly before the fault (continuity.go). The
+// exceptions are a connection younger than readinessAge or with a fault of its own, a standby that was out of service, a
+// second failure before the router was ready again, and a fault that took CPU time from the machine.
+//
+// A grace period may end only for a cause that concerns its session (expiry_causes.go):
+//
+//   - The neighbor withheld its table, or the End-of-RIB that the router awaits, for half of the period.
+//   - The End-of-RIB is the router's, and its recipient read too slowly for half of the period.
+//   - The router had no processor at some time in the second half.
+//   - Three restarts of the router or the neighbor overlapped.
+//
+// # Duplicates
+//
+// A duplicate announces a route that the neighbor holds, not as stale, with the same attributes. One of a prefix that is not
+// excluded violates Advertisements, unless mayGetRepeatedRoutes explains it.
+//
+// # Backbones
+//
+//   - P3: each card has the model's cost and equal-cost ports to every other loopback. Each port has a loop-free backup
+//     (RFC 5286) if there is one, and one of equal cost if there is one.
+//   - P1: a probe takes a shortest path, with that path's TTL. A change of the path excuses it for igpConvergenceLimit.
+//   - P2: a session between loopbacks ends only after unreachableTime without a path. It loses its connection only with a
+//     processor or its anchor, and then keeps its routes.
+//   - IGP: an adjacency changes only with a fault of its link, an LSP only with one of its router's links or a commit, and a
+//     resolution only with some link, metric or overload bit. Counters show that, so a change of the topology between two
+//     readings excuses the whole interval.
+//
+// # Limits
+//
+//   - The lab dumps unasked only after a fault of a router's own processor, and that dump excludes the changes of a restart
+//     that is still in progress elsewhere. A scenario bounds the sweep of a helper with a dump or a condition of its own.
+//   - Cards get stale marks only once the neighbor has reconnected. A withdrawn route that survives without one violates P3
+//     and not P5.
+//   - Backup ports are compared only while no session may be either up or down.
+//   - Without the record of a machine, the routes through it and the half of the table that churn can change are excluded.
 package checker
 
 import (

@@ -39,6 +39,8 @@ const (
 	probeTable = 100
 	// maxDigestCount bounds the attribute digests that each speaker stores.
 	maxDigestCount = 1 << 16
+	// receiveBufferSize is a large TCP window for a router. A re-export then queues in the router under test, where a takeover finds it.
+	receiveBufferSize = 128 << 10
 )
 
 // Options describe a network.
@@ -189,6 +191,7 @@ func (n *Network) startSpeakers() (err error) {
 			Feed: n.Universe.NewFeed(started.getFeedSpec()), RouterID: own[route.IPv4], PeerAS: ownAS, NextHops: own,
 			PeerNextHops: getAddresses(started.getRouterAddresses()), Local: netip.AddrPortFrom(own[route.IPv4], bgpPort),
 			DigestStride: stride, DigestOffset: started.index % stride, UpdateCache: caches[cacheKey], Behavior: started.Behavior,
+			ReceiveBufferSize: receiveBufferSize,
 		})
 		if err != nil {
 			return err

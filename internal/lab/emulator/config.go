@@ -59,6 +59,8 @@ type Config struct {
 	PeerAddress netip.Addr
 	// TTLSecurity drops segments with a TTL below 255 (RFC 5082). The speaker always sends with that TTL.
 	TTLSecurity bool
+	// ReceiveBufferSize, unless 0, replaces the kernel's tuning, which buffers seconds of UPDATEs for a busy speaker.
+	ReceiveBufferSize int
 	// ConnectRetryInterval defaults to 2 s.
 	ConnectRetryInterval time.Duration
 	// HoldTime defaults to 90 s.
@@ -103,6 +105,9 @@ func (c *Config) configureSocket(network, address string, raw syscall.RawConn) (
 	controlErr := raw.Control(func(descriptor uintptr) {
 		if err = tcp.SetTTLSecurity(int(descriptor), c.Local.Addr(), c.TTLSecurity); err == nil && c.Password != "" {
 			err = tcp.SetPassword(int(descriptor), c.PeerAddress, c.Password)
+		}
+		if err == nil && c.ReceiveBufferSize > 0 {
+			err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, c.ReceiveBufferSize)
 		}
 	})
 	return errors.Join(err, controlErr, tcp.SelectForLoopback(network, address, raw))

@@ -9,7 +9,15 @@
 //
 // Each machine of a lab appends to its own Recorder, with its own clock, and
 // saves one subdirectory. Load merges them onto the clock of machine 0.
-// docs/checker.md describes the files.
+//
+// # Files
+//
+// The subdirectory record-MACHINE has the manifest record.json, and one file for each element of streams. NAME.jsonl.gz has
+// one JSON object on each line. NAME.columns.gz is a series of blocks: a 16-bit row count, and then each column as varints,
+// with times as differences. Neighbors and prefixes are indexes into the topology and the workload, which the manifest
+// determines. A dump names ports and next hops, and holds no IDs.
+//
+// Every earlier Version loads. Versions 1 and 2 have no backup ports, Adj-RIBs-In or duplicates to judge.
 package record
 
 import (

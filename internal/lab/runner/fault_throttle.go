@@ -2,13 +2,13 @@ package runner
 
 import (
 	"context"
-	"errors"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 
 	"nsfr/internal/lab/record"
-	"nsfr/internal/platform/wait"
+	"nsfr/internal/platform/scheduling"
 )
 
 // throttleSlice is about as long as a hypervisor runs another guest.
@@ -40,19 +40,29 @@ func throttleProcesses(ctx context.Context, i *injection) error {
 		}
 	}
 	i.recordLastingEffect(record.Fault{Kind: record.Redundant, Description: "half of the CPU time withheld", StarvesCPU: true})
-	stop := i.lab.runInBackground(func(ctx context.Context) (err error) {
-		for err == nil {
+	stop := i.lab.runInBackground(func(ctx context.Context) error {
+		// At the lab's priority, SIGCONT is late whenever the other routers are busy. The thread ends with the goroutine.
+		runtime.LockOSThread()
+		scheduling.NewThreadPriority(scheduling.SelectCPU(0)).SetElevated(true)
+		for ctx.Err() == nil {
 			start := time.Now().Truncate(2 * throttleSlice).Add(2 * throttleSlice)
-			err = wait.Sleep(ctx, time.Until(start))
+			sleepThreadUntil(start)
 			signalAll(syscall.SIGSTOP)
-			err = errors.Join(err, wait.Sleep(ctx, time.Until(start.Add(throttleSlice))))
+			sleepThreadUntil(start.Add(throttleSlice))
 			signalAll(syscall.SIGCONT)
 		}
-		return err
+		return ctx.Err()
 	})
 	i.addRepair(func() error {
 		stop()
 		return nil
 	})
 	return nil
+}
+
+// sleepThreadUntil uses no timer of the runtime, which a thread of lower priority would have to fire.
+func sleepThreadUntil(deadline time.Time) {
+	for remaining := time.Until(deadline); remaining > 0; remaining = time.Until(deadline) {
+		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(remaining.Nanoseconds())), nil) // A signal only ends it early.
+	}
 }

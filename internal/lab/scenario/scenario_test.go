@@ -86,7 +86,7 @@ func TestLoadEnablesOnlyTheProxiesThatStepsNeed(t *testing.T) {
 }
 
 func TestExamplesLoad(t *testing.T) {
-	for _, name := range []string{"kill", "random-faults", "fleet-48", "backbone-80", "backbone-120"} {
+	for _, name := range []string{"kill", "random-faults", "fleet-48", "backbone-64", "backbone-120"} {
 		if _, err := Load("../../../examples/" + name + ".yaml"); err != nil {
 			t.Error(err)
 		}

@@ -34,6 +34,7 @@ import (
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
+	"nsfr/internal/platform/collector"
 )
 
 // shutdownTimeout bounds the wait for the neighbors to read the Cease of Close.
@@ -91,6 +92,7 @@ type Relay struct {
 	succession      atomic.Pointer[succession]
 	lastInputTime   atomic.Pointer[time.Time]
 	inputBandwidth  bandwidth.Limiter
+	releaser        collector.Releaser
 	// listRemovals may be nil.
 	listRemovals ListRemovalsFunc
 

@@ -152,10 +152,14 @@ func (r *Relay) Retain(epoch fabric.Epoch, inputOffsets map[cardlink.ConnectionI
 		c.mutex.Lock()
 		c.finishHandover()
 		c.isUnprotected = slices.Contains(unprotected, id)
+		capacity := c.input.retained.Cap()
 		if offset, isNamed := inputOffsets[id]; !isNamed {
 			c.input.stopRetaining()
 		} else if c.input.retainFrom(offset); !c.isEnding {
 			statuses = append(statuses, c.getStatus())
+		}
+		if c.input.retained.Cap() < capacity && capacity > maxSpareSize {
+			r.releaser.AddGarbage(capacity)
 		}
 		c.endIfOrphaned()
 		c.mutex.Unlock()

@@ -4,7 +4,7 @@ package buildinfo
 import "runtime/debug"
 
 // Release is the release number. `make package` names its files after it.
-const Release = "0.5.0"
+const Release = "0.6.0"
 
 // GetVersion returns Release, followed by the commit if the build recorded one.
 func GetVersion() string {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -22,6 +23,9 @@ type testManager struct {
 	links     atomic.Pointer[Links]
 	neighbors atomic.Pointer[Neighbors]
 	stop      func()
+	// neighborsMutex blocks OnNeighbors.
+	neighborsMutex     sync.Mutex
+	neighborsCallCount atomic.Int64
 }
 
 func startManager(t *testing.T, recordPath string, own ...Interface) *testManager {
@@ -30,7 +34,12 @@ func startManager(t *testing.T, recordPath string, own ...Interface) *testManage
 	m.neighbors.Store(&Neighbors{})
 	m.Manager = NewManager(Options{
 		RecordPath: recordPath, Logger: slog.New(slog.DiscardHandler),
-		OnLinks: m.links.Store, OnNeighbors: func(neighbors Neighbors) { m.neighbors.Store(&neighbors) },
+		OnLinks: m.links.Store, OnNeighbors: func(neighbors Neighbors) {
+			m.neighborsCallCount.Add(1)
+			m.neighborsMutex.Lock()
+			defer m.neighborsMutex.Unlock()
+			m.neighbors.Store(&neighbors)
+		},
 	})
 	m.SetInterfaces(own, nil)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -86,6 +95,27 @@ func TestUnusableDevicesHaveAReason(t *testing.T) {
 		}
 		testutil.RunIP(t, "link set near mtu 9000")
 		m.waitForFault(t, "small", "")
+	})
+}
+
+// The manager's own goroutine stands for one that waits for the kernel's lock or for the card's only thread.
+func TestLossOfCarrierIsReportedWhileTheManagerIsBusy(t *testing.T) {
+	testutil.RunInNetworkNamespace(t, func() {
+		createDevices(t)
+		m := startManager(t, filepath.Join(t.TempDir(), "record"), Interface{Device: "near", Addresses: []netip.Prefix{subnet}})
+		defer m.stop()
+		m.waitForFault(t, "near", "")
+		m.neighborsMutex.Lock()
+		unblock := sync.OnceFunc(m.neighborsMutex.Unlock)
+		defer unblock()
+		callCount := m.neighborsCallCount.Load()
+		testutil.RunIP(t, "neighbor add 192.0.2.2 dev near lladdr 02:00:00:00:00:02")
+		testutil.WaitUntil(t, "the manager reports the neighbor", func() bool { return m.neighborsCallCount.Load() > callCount })
+		testutil.RunIP(t, "link set far down")
+		m.waitForFault(t, "near", "interface near has no carrier")
+		testutil.RunIP(t, "link set far up")
+		unblock()
+		m.waitForFault(t, "near", "")
 	})
 }
 

@@ -7,6 +7,7 @@
 //
 // The kernel is the only copy of this state. An event only tells the manager to read it again, and the manager
 // changes only what differs, so neither a lost event nor a restart of the process disturbs a working interface.
+// The loss of a carrier alone is reported from the event itself (carrier.go).
 //
 // It needs CAP_NET_ADMIN in the network namespace, and Linux 5.16 for managed neighbor entries.
 package kernelnet
@@ -15,7 +16,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"net/netip"
 	"reflect"
 	"sync/atomic"
@@ -67,7 +67,7 @@ type Options struct {
 	// RecordPath is the file that tells a restarted process what its predecessor has configured.
 	RecordPath string
 	Logger     *slog.Logger
-	// Run calls these with each new state, which they may keep.
+	// These get each new state, which they may keep. No two calls of one of them overlap.
 	OnLinks     func(*Links)
 	OnNeighbors func(Neighbors)
 }
@@ -83,6 +83,7 @@ type Manager struct {
 	settings atomic.Pointer[settings]
 	// isUpdateDue is set by new settings and by events other than those of neighbors.
 	isUpdateDue wait.Signal
+	reporter    linkReporter
 
 	// The fields below belong to Run.
 	applied     *settings
@@ -104,7 +105,8 @@ type Manager struct {
 func NewManager(options Options) *Manager {
 	return &Manager{
 		options: options, isUpdateDue: wait.NewSignal(), unsaved: make(chan record, 1),
-		links: &Links{}, failures: map[Host]monotonic.Time{},
+		reporter: linkReporter{onLinks: options.OnLinks, read: &Links{}, reported: &Links{}, eventFaults: map[int]string{}},
+		links:    &Links{}, failures: map[Host]monotonic.Time{},
 	}
 }
 
@@ -137,7 +139,10 @@ func (m *Manager) Run(ctx context.Context) error {
 		case <-m.isUpdateDue:
 		}
 	}
-	events, err := subscribe(ctx, m.isUpdateDue.Notify)
+	events, err := subscribe(ctx, func(datagram []byte) {
+		m.reporter.handleEvent(datagram)
+		m.isUpdateDue.Notify()
+	})
 	if err != nil {
 		return err
 	}
@@ -175,6 +180,7 @@ func (m *Manager) update(timer *time.Timer) error {
 	if current := m.settings.Load(); current != m.applied {
 		m.applied, m.removalTime, m.tuned = current, time.Now().Add(removalDelay), map[string]int{}
 	}
+	m.reporter.beginRead()
 	state, err := readKernelState()
 	if err != nil {
 		return err
@@ -199,10 +205,8 @@ func (m *Manager) update(timer *time.Timer) error {
 	for name := range m.applied.own {
 		links.Devices[name] = state.describeDevice(name, faults[name])
 	}
-	if !maps.Equal(links.Devices, m.links.Devices) || !maps.Equal(links.LocalAddresses, m.links.LocalAddresses) {
-		m.links = links
-		m.options.OnLinks(links)
-	}
+	m.links = links
+	m.reporter.finishRead(links)
 	m.selectHosts()
 	err = errors.Join(err, m.updateNeighbors())
 	if !reflect.DeepEqual(previous, m.record) {

@@ -48,8 +48,8 @@ type Neighbors map[Host]Neighbor
 // neighborEvent is a new state of an entry. That of a deleted one is 0.
 type neighborEvent = netlink.Neigh
 
-// subscribe returns the neighbor events until ctx is done, and calls notify for any other event or a lost one.
-func subscribe(ctx context.Context, notify func()) (<-chan *neighborEvent, error) {
+// subscribe returns the neighbor events until ctx is done, and calls notify for any other event, or with no bytes for a lost one.
+func subscribe(ctx context.Context, notify func(datagram []byte)) (<-chan *neighborEvent, error) {
 	file, err := linkstate.OpenEventSocket(unix.RTNLGRP_LINK, unix.RTNLGRP_NEIGH,
 		unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_RULE)
 	if err != nil {
@@ -67,7 +67,7 @@ func subscribe(ctx context.Context, notify func()) (<-chan *neighborEvent, error
 			if event := decodeNeighborEvent(buffer[:size]); event != nil && len(events) < cap(events) {
 				events <- event
 			} else {
-				notify()
+				notify(buffer[:size])
 			}
 		}
 	}()

@@ -117,11 +117,14 @@ func Parse(name string, text []byte) (*Document, error) {
 	if err := checkSize(name, text); err != nil {
 		return nil, err
 	}
+	document := &Document{Name: name, textSize: len(text)}
+	if crlf := []byte("\r\n"); bytes.Contains(text, crlf) { // The library reads CRLF after a comment as two line breaks.
+		text = bytes.ReplaceAll(text, crlf, []byte("\n"))
+	}
 	loader, err := yaml.NewLoader(bytes.NewReader(text))
 	if err != nil {
 		return nil, err
 	}
-	document := &Document{Name: name, textSize: len(text)}
 	for {
 		var node yaml.Node
 		switch err := loader.Load(&node); {

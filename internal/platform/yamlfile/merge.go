@@ -14,12 +14,23 @@ import (
 // deleteKey, with the value true, removes the item of a keyed list.
 const deleteKey = "delete"
 
+// MergeResult is the result of Merge.
+type MergeResult struct {
+	Text []byte
+	// Warnings names each item or map entry that the change removes, but that base does not have.
+	Warnings []string
+
+	merged, change *Document
+	// changeIndexes has the index in the change of each item of a keyed list that the change has added or modified.
+	changeIndexes map[*yaml.Node]int
+}
+
 // Merge returns the text base with the values of the text change. Both describe a value of schema.
 //
 // Mappings are merged entry by entry, and an explicit null removes an entry. The items of a list whose element
 // type is in itemKeys are matched by the named field, and "delete: true" removes one. Any other value is replaced.
 // Aliases are expanded first, so that a change affects only the field that it names. Errors call the change name.
-func Merge(base []byte, name string, change []byte, schema reflect.Type, itemKeys map[reflect.Type]string) ([]byte, error) {
+func Merge(base []byte, name string, change []byte, schema reflect.Type, itemKeys map[reflect.Type]string) (*MergeResult, error) {
 	if err := CheckEntryCount(name, change); err != nil {
 		return nil, err
 	}
@@ -35,10 +46,12 @@ func Merge(base []byte, name string, change []byte, schema reflect.Type, itemKey
 	if root.Kind != yaml.MappingNode {
 		return nil, changeDocument.Locate(newMergeError(root, nil, "expected a mapping of the fields to change"))
 	}
-	if _, err := (merger{itemKeys}).mergeValues(nil, resolve(document.Root), root, schema); err != nil {
+	result := &MergeResult{merged: document, change: changeDocument, changeIndexes: map[*yaml.Node]int{}}
+	if _, err := (merger{itemKeys, result}).mergeValues(nil, resolve(document.Root), root, schema); err != nil {
 		return nil, changeDocument.Locate(err)
 	}
-	return document.Rewrite()
+	result.Text, err = document.Rewrite()
+	return result, err
 }
 
 func newMergeError(node *yaml.Node, path Path, format string, arguments ...any) error {
@@ -112,6 +125,11 @@ func findEntry(mapping *yaml.Node, name string, normalize func(string) string) i
 
 type merger struct {
 	itemKeys map[reflect.Type]string
+	result   *MergeResult
+}
+
+func (m merger) addWarning(path Path, format string, arguments ...any) {
+	m.result.Warnings = append(m.result.Warnings, Errorf(path, format, arguments...).Error())
 }
 
 // mergeValues returns the merged value. It modifies base, which is nil for an absent value.
@@ -153,6 +171,9 @@ func (m merger) mergeMappings(path Path, base, change *yaml.Node, schema reflect
 		}
 		index := findEntry(base, name, normalize)
 		if index < 0 {
+			if isNull(value) && schema.Kind() == reflect.Map {
+				m.addWarning(path, "no entry has the name %q, so null removes nothing", name)
+			}
 			index, base.Content = len(base.Content), append(base.Content, key, nil)
 		}
 		merged, err := m.mergeValues(path.With(name), base.Content[index+1], value, valueType)
@@ -192,7 +213,7 @@ func (m merger) mergeLists(path Path, base, change *yaml.Node, itemType reflect.
 		indexByKey[getItemKey(item, keyName)] = index
 	}
 	for position, item := range change.Content {
-		key, path := getItemKey(item, keyName), path.With(position)
+		key, listPath, path := getItemKey(item, keyName), path, path.With(position)
 		if key == "" {
 			return newMergeError(item, path, "the field %q is required, because it identifies the item", keyName)
 		} else if line, isRepeated := lineByKey[key]; isRepeated {
@@ -207,6 +228,9 @@ func (m merger) mergeLists(path Path, base, change *yaml.Node, itemType reflect.
 			if !strings.EqualFold(item.Content[deleteIndex+1].Value, "true") || len(item.Content) != 4 {
 				return newMergeError(item, path, "expected only %q and \"%s: true\"", keyName, deleteKey)
 			}
+			if !exists {
+				m.addWarning(listPath, "no item has the %s %s, so %q removes nothing", keyName, key, deleteKey)
+			}
 			base.Content[index] = nil
 			continue
 		}
@@ -218,6 +242,7 @@ func (m merger) mergeLists(path Path, base, change *yaml.Node, itemType reflect.
 		if base.Content[index], err = m.mergeValues(path, base.Content[index], item, itemType); err != nil {
 			return err
 		}
+		m.result.changeIndexes[base.Content[index]] = position
 	}
 	base.Content = slices.DeleteFunc(base.Content, func(item *yaml.Node) bool { return item == nil })
 	return nil

@@ -31,6 +31,8 @@ type circuit struct {
 
 	nextCSNPAt      time.Time
 	hasReceivedCSNP bool
+	// awaitsNeighborLSP keeps the circuit out of the topology (restart.go).
+	awaitsNeighborLSP bool
 	// describedUntil ends the range from ID 0 that the neighbor's CSNPs have covered.
 	describedUntil wire.LSPID
 	burstEnd       time.Time
@@ -51,12 +53,15 @@ func (c *circuit) getMetric() uint32 {
 	return max(c.Metric, min(c.Metric+c.adjacency.ReverseMetric, wire.AvoidedLinkMetric))
 }
 
-func (c *circuit) setAdjacency(adjacency wire.Adjacency) {
+// setAdjacency reports whether adjacency is another one than before.
+func (c *circuit) setAdjacency(adjacency wire.Adjacency) (isNew bool) {
 	previous := c.adjacency
-	if adjacency.State != previous.State || adjacency.Neighbor != previous.Neighbor || adjacency.Generation != previous.Generation {
+	isNew = adjacency.State != previous.State || adjacency.Neighbor != previous.Neighbor || adjacency.Generation != previous.Generation
+	if isNew {
 		*c = circuit{CircuitConfig: c.CircuitConfig, unacknowledged: map[wire.LSPID]time.Time{}, summaries: map[wire.LSPID]wire.Summary{}}
 	}
 	c.adjacency = adjacency
+	return isNew
 }
 
 // queueLSP sends the newest version as soon as possible.
@@ -91,6 +96,7 @@ func (i *Instance) transmit(c *circuit, effects *Effects, now time.Time) {
 		for _, pdu := range i.getCSNPs(now) {
 			send(pdu)
 		}
+		i.requestNeighborLSP(c, send)
 	}
 	effects.Deadline = wait.GetEarlierDeadline(effects.Deadline, c.nextCSNPAt)
 	if len(c.sendQueue) > 0 {

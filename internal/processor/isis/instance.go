@@ -166,7 +166,9 @@ func (i *Instance) SetAdjacency(port route.PortID, adjacency wire.Adjacency) {
 	if current == nil || current.adjacency == adjacency {
 		return
 	}
-	current.setAdjacency(adjacency)
+	if current.setAdjacency(adjacency) {
+		current.awaitsNeighborLSP = current.isUp() && i.offersTransit(current)
+	}
 	i.store.putAdjacency(port, adjacency)
 	i.origination.isRequested, i.computation.isRequested = true, true
 }
@@ -205,7 +207,7 @@ func (i *Instance) GetSPFInput() spf.Input {
 		input.LSPs[index] = stored.LSP
 	}
 	for _, current := range i.circuits {
-		if current.adjacency.IsUsable() {
+		if current.isInTopology() {
 			input.Adjacencies = append(input.Adjacencies, spf.Adjacency{
 				Port: current.Port, Card: current.Card, Metric: current.getMetric(),
 				Neighbor: current.adjacency.Neighbor, Families: current.adjacency.Families,

@@ -50,7 +50,7 @@ func (i *Instance) collectItems() map[item]uint32 {
 	}
 	prefixes := slices.Clone(i.config.Prefixes)
 	for _, current := range i.circuits {
-		if current.adjacency.IsUsable() {
+		if current.isInTopology() {
 			add(item{neighbor: current.adjacency.Neighbor.GetNodeID()}, current.getMetric())
 			prefixes = append(prefixes, current.Prefixes...)
 		}

@@ -39,6 +39,7 @@ func (i *Instance) dispatchPDU(port route.PortID, data []byte, now time.Time) er
 // receiveLSP is ISO 10589 section 7.3.15.1.
 func (i *Instance) receiveLSP(source *circuit, lsp *wire.LSP, now time.Time) error {
 	i.counters.ReceivedLSPs++
+	i.confirmNeighborLSP(source, lsp)
 	stored := i.database.entries[lsp.ID]
 	switch {
 	case stored == nil && lsp.IsPurge():
@@ -51,6 +52,9 @@ func (i *Instance) receiveLSP(source *circuit, lsp *wire.LSP, now time.Time) err
 	case lsp.ID.GetSystemID() == i.config.SystemID:
 		// Section 7.3.16.1: an earlier life of this router left it. The answer is a newer LSP or a purge.
 		i.counters.SupersededLSPs++
+		if i.counters.SupersededLSPs == 1 {
+			i.origination = throttle{} // That LSP can draw transit traffic until it is replaced (RFC 3277).
+		}
 		i.superseded[lsp.ID], i.origination.isRequested = max(i.superseded[lsp.ID], lsp.Sequence), true
 		delete(source.unacknowledged, lsp.ID)
 	case i.database.size+i.database.getGrowth(lsp) > max(MaxDatabaseSize, i.database.size):

@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 
 	"nsfr/internal/config"
@@ -88,7 +90,7 @@ func (l *Library) compileChain(router *config.Router, chain config.PolicyChain, 
 	if err := l.compileConditions(compiled); err != nil {
 		return nil, err
 	}
-	hash := sha256.New()
+	hash, selectingHash, addedSize := sha256.New(), sha256.New(), 0
 	for _, name := range chain.ListNames() {
 		terms := router.FindPolicy(name)
 		for index := range terms {
@@ -98,7 +100,8 @@ func (l *Library) compileChain(router *config.Router, chain config.PolicyChain, 
 			}
 			added.changes.source = &MatchedTerm{Policy: name, Index: index, Term: &terms[index]}
 			compiled.allTerms, compiled.terms = append(compiled.allTerms, uint32(len(compiled.terms))), append(compiled.terms, added)
-			if err := json.NewEncoder(hash).Encode(added.describeContent(terms[index])); err != nil {
+			addedSize += added.changes.addedSize + added.changes.prependedSize
+			if err := added.writeContent(terms[index], hash, selectingHash); err != nil {
 				return nil, err
 			}
 		}
@@ -107,12 +110,30 @@ func (l *Library) compileChain(router *config.Router, chain config.PolicyChain, 
 	if len(source) >= minIndexedTermCount && !failpoint.IsEnabled("scan-policy-terms") {
 		compiled.index = l.buildTermIndex(source, router.ASLists, compiled.terms)
 	}
-	compiled.termsFingerprint = Fingerprint(hash.Sum(nil))
+	compiled.termsFingerprint, compiled.selectingTermsFingerprint = Fingerprint(hash.Sum(nil)), Fingerprint(selectingHash.Sum(nil))
+	if addedSize > MaxIgnoredAddedSize { // The communities can decide whether a route is too large.
+		compiled.selectingTermsFingerprint = compiled.termsFingerprint
+	}
 	if compiled.usesNeighborList {
 		compiled.neighborASList = l.getASList(config.NeighborList)
 	}
 	compiled.updateFingerprint()
 	return compiled, nil
+}
+
+// writeContent gives hash all of a term that was compiled from source, and selectingHash the part that selection depends on.
+func (t *term) writeContent(source config.Term, hash, selectingHash io.Writer) error {
+	if t.changes.standard.isEmpty() && t.changes.large.isEmpty() && t.changes.extended.isEmpty() {
+		return json.NewEncoder(io.MultiWriter(hash, selectingHash)).Encode(t.describeContent(source))
+	}
+	err := json.NewEncoder(hash).Encode(t.describeContent(source))
+	set := &source.Set
+	set.AddCommunities, set.AddLargeCommunities, set.AddExtendedCommunities = nil, nil, nil
+	set.RemoveCommunities, set.RemoveLargeCommunities, set.RemoveExtendedCommunities = nil, nil, nil
+	if source.Action == "" && reflect.ValueOf(*set).IsZero() {
+		return err
+	}
+	return cmp.Or(err, json.NewEncoder(selectingHash).Encode(t.describeContent(source)))
 }
 
 // describeContent returns what the fingerprint covers of a term that was compiled from source.

@@ -21,6 +21,9 @@ import (
 // MaxPrefixLists is the number of distinct prefix lists that one policy can use.
 const MaxPrefixLists = config.MaximumConditionCount
 
+// MaxIgnoredAddedSize is the size of communities and AS numbers that a policy can add to any route that import accepts.
+const MaxIgnoredAddedSize = 2 << 10
+
 // Fingerprint identifies the content of a policy or a prefix list. Names do not
 // contribute to it.
 type Fingerprint [sha256.Size]byte
@@ -42,6 +45,8 @@ type Policy struct {
 	usesNeighborList bool
 
 	termsFingerprint, fingerprint Fingerprint
+	// selectingTermsFingerprint and selectionFingerprint omit the changes of communities.
+	selectingTermsFingerprint, selectionFingerprint Fingerprint
 }
 
 // The built-in policies.
@@ -78,15 +83,23 @@ type furtherConditions struct {
 
 // updateFingerprint follows each change of a policy that is not shared yet.
 func (p *Policy) updateFingerprint() {
-	content := fmt.Appendf(nil, "%x %x %v %v\n", p.termsFingerprint, p.neighborASList.getFingerprint(), p.stateMasks, p.session)
+	p.fingerprint, p.selectionFingerprint = p.hashWithTerms(p.termsFingerprint), p.hashWithTerms(p.selectingTermsFingerprint)
+}
+
+func (p *Policy) hashWithTerms(terms Fingerprint) Fingerprint {
+	content := fmt.Appendf(nil, "%x %x %v %v\n", terms, p.neighborASList.getFingerprint(), p.stateMasks, p.session)
 	for _, list := range p.prefixLists {
 		content = append(content, list.fingerprint[:]...)
 	}
-	p.fingerprint = sha256.Sum256(content)
+	return sha256.Sum256(content)
 }
 
 // GetFingerprint returns a value that is equal for policies with the same terms, lists and settings.
 func (p *Policy) GetFingerprint() Fingerprint { return p.fingerprint }
+
+// GetSelectionFingerprint returns a value that is equal for policies that differ only in their changes of communities, and
+// add at most MaxIgnoredAddedSize bytes. ApplyForSelection gives the same result under those.
+func (p *Policy) GetSelectionFingerprint() Fingerprint { return p.selectionFingerprint }
 
 // GetPrefixLists returns the distinct prefix lists that the policy uses. Bit i
 // of a list mask is set if element i contains the prefix.

@@ -13,6 +13,9 @@ import (
 const (
 	// coldStartDuration bounds the time after a cold start for which the standby waits.
 	coldStartDuration = time.Minute
+	// maxTransferTail bounds the wait for the transfers that no longer saturate the cores. During a copy, the cards and
+	// the active processor would each retain up to maxLogBacklog of every such transfer.
+	maxTransferTail = time.Second
 	// minLargeTransferSize is the input of about 30,000 routes.
 	minLargeTransferSize  = 512 << 10
 	coldStartPollInterval = 20 * time.Millisecond
@@ -55,19 +58,34 @@ func (l *Log) postponeStandby() {
 	s.cancelFeed()
 }
 
+// hasLargeTransfer requires the sender's mutex.
+func (s *Sender) hasLargeTransfer() bool {
+	for _, l := range s.logs {
+		if l.head.IsEstablished && l.head.Input.Offset >= minLargeTransferSize && l.head.Input.EndOfRIB != l.head.Negotiated.Families {
+			return true
+		}
+	}
+	return false
+}
+
 // waitForColdStart precedes a feed. After a postponement the standby keeps no tables.
 func (s *Sender) waitForColdStart(ctx context.Context) error {
-	for {
+	for saturationTime := time.Now(); ; {
 		s.mutex.Lock()
-		isPostponed, isSaturated := s.coldStart.isPostponed, s.coldStart.isSaturated()
-		if isPostponed && !isSaturated {
+		isPostponed, mustWait := s.coldStart.isPostponed, s.coldStart.isSaturated()
+		if mustWait {
+			saturationTime = time.Now()
+		} else {
+			mustWait = time.Since(saturationTime) < maxTransferTail && time.Now().Before(s.coldStart.deadline) && s.hasLargeTransfer()
+		}
+		if isPostponed && !mustWait {
 			s.coldStart = coldStart{}
 		}
 		s.mutex.Unlock()
 		if !isPostponed {
 			return nil
 		}
-		if s.forgetAbsentStandby(); !isSaturated {
+		if s.forgetAbsentStandby(); !mustWait {
 			return nil
 		}
 		if err := wait.Sleep(ctx, coldStartPollInterval); err != nil {

@@ -33,7 +33,13 @@ func (a *coldActive) importBytes(size int) {
 }
 
 func TestStandbyReturnsWithNewTablesAfterASaturatedColdStart(t *testing.T) {
-	for _, saturationTime := range []time.Duration{time.Second, 2 * coldStartDuration} {
+	for _, c := range []struct{ saturationTime, transferTime, expected time.Duration }{
+		{time.Second, time.Second / 2, time.Second},
+		{time.Second, time.Second + maxTransferTail/2, time.Second + maxTransferTail/2},
+		{time.Second, 2 * coldStartDuration, time.Second + maxTransferTail},
+		{coldStartDuration - maxTransferTail/2, 2 * coldStartDuration, coldStartDuration},
+		{2 * coldStartDuration, 2 * coldStartDuration, coldStartDuration},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			a, startTime := startColdActive(t), time.Now()
 			if a.importBytes(minLargeTransferSize); a.feedContext.Err() == nil {
@@ -41,10 +47,14 @@ func TestStandbyReturnsWithNewTablesAfterASaturatedColdStart(t *testing.T) {
 			}
 			a.feed.hasMirror = true
 			a.feed.awaitStandby()
-			defer time.AfterFunc(saturationTime, func() { a.isSaturated.Store(false) }).Stop()
-			err, expected := a.feed.waitForColdStart(t.Context()), min(saturationTime, coldStartDuration)
-			if waited := time.Since(startTime); err != nil || waited < expected || waited > expected+coldStartPollInterval {
-				t.Errorf("the standby has waited %s with error %v, expected %s", waited, err, expected)
+			// The events fall between two polls.
+			defer time.AfterFunc(c.saturationTime+time.Millisecond, func() { a.isSaturated.Store(false) }).Stop()
+			ended := a.input
+			ended.EndOfRIB = testNegotiated.Families
+			defer time.AfterFunc(c.transferTime+time.Millisecond, func() { a.log.RecordInput(nil, ended) }).Stop()
+			err := a.feed.waitForColdStart(t.Context())
+			if waited := time.Since(startTime); err != nil || waited < c.expected || waited > c.expected+coldStartPollInterval {
+				t.Errorf("the standby has waited %s with error %v, expected %s", waited, err, c.expected)
 			}
 			if a.feed.connectStandby(request{Mirror: &position{}}).KeepsTables || a.log.state != stateAbsent {
 				t.Errorf("the standby keeps its tables or the log, whose state is %d", a.log.state)

@@ -50,15 +50,16 @@ func (c confirmation) Protect(ctx context.Context, writer io.Writer) {
 	_ = wait.Poll(ctx, protectionPollInterval, c.checkProtected) // After the timeout the session starts unprotected.
 }
 
-// checkProtected also succeeds if no standby follows the log, or is about to.
+// checkProtected also succeeds if no standby follows the log. During a copy it waits only for the card, which would
+// otherwise discard the start of the neighbor's table.
 func (c confirmation) checkProtected() error {
 	l, s := c.log, c.log.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.hasMirror || l.state != stateHeld {
+	if !s.hasMirror || l.state == stateAbsent {
 		return nil
 	}
-	if s.isConnected && !l.isFollowed() {
+	if s.isConnected && l.state == stateHeld && !l.isFollowed() {
 		s.batchNeeded.Notify()
 		return errNotProtected
 	}

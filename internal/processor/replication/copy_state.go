@@ -61,7 +61,7 @@ func (l *Log) startIfEmpty() {
 }
 
 func (l *Log) start(state logState) {
-	l.state, l.acknowledged, l.dropReason, l.owedState = state, l.head, "", owedState{}
+	l.state, l.acknowledged, l.dropReason, l.pendingState = state, l.head, "", pendingState{}
 	l.sender.retentionChanged.Notify()
 }
 
@@ -90,10 +90,13 @@ func (l *Log) drop(reason string) {
 		l.sender.logger.Warn("session is no longer protected", "neighbor", l.head.Neighbor, "reason", reason)
 		l.queueFlush()
 	}
+	l.forget()
+	if !l.sender.hasMirror { // The standby has had no chance to follow, so its first round has this log too.
+		return
+	}
 	if time.Since(l.retryTime) > 2*maxRetryDelay {
 		l.retryDelay = 0
 	}
-	l.forget()
 	l.retryDelay = min(max(2*l.retryDelay, minRetryDelay), maxRetryDelay)
 	l.dropReason, l.retryTime = reason, time.Now().Add(l.retryDelay)
 }

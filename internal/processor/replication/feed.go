@@ -55,8 +55,8 @@ type batch struct {
 	through uint64
 	// candidates can be copied after this batch, which has the flushes and the layout that they need.
 	candidates []*Log
-	// owed lists the logs whose rib.OwedPrefixes the standby needs.
-	owed []owedPart
+	// pending lists the logs whose rib.PendingPrefixes the standby needs.
+	pending []pendingPart
 }
 
 type batchPart struct {
@@ -66,11 +66,13 @@ type batchPart struct {
 
 func (f *feed) run(ctx context.Context, received request) error {
 	started := f.connectStandby(received)
+	f.rib.SetReselectionWait(func() { f.waitForMirror(f.programmer.GetCardJournalUse) })
+	defer f.rib.SetReselectionWait(func() {})
 	f.OnCopy.report(true)
 	defer f.OnCopy.report(false)
 	go f.readAcknowledgements(ctx)
 	f.retain() // The journal must not be trimmed past the mirror.
-	started.TableBytes = f.rib.GetTableBytes()
+	started.TableBytes, started.AcceptsProgress = f.rib.GetTableBytes(), true
 	for _, family := range route.Families {
 		started.PrefixCounts[family] = f.rib.GetCounters(family).Prefixes
 	}
@@ -111,12 +113,19 @@ func (f *feed) readAcknowledgements(ctx context.Context) {
 	defer close(f.acknowledgements)
 	for f.readError == nil {
 		var answer acknowledgement
-		if f.readError = fabric.ReadJSONFrame(f.connection, frameAcknowledgement, &answer); f.readError == nil {
-			select {
-			case f.acknowledgements <- answer:
-			case <-ctx.Done():
-				f.readError = ctx.Err()
-			}
+		if f.readError = fabric.ReadJSONFrame(f.connection, frameAcknowledgement, &answer); f.readError != nil {
+			return
+		}
+		f.mutex.Lock()
+		f.progressTime = time.Now()
+		f.mutex.Unlock()
+		if answer.IsProgress {
+			continue
+		}
+		select {
+		case f.acknowledgements <- answer:
+		case <-ctx.Done():
+			f.readError = ctx.Err()
 		}
 	}
 }
@@ -196,10 +205,12 @@ func (f *feed) takeLogs(next *batch) error {
 		if entries := l.takeEntries(); len(entries) > 0 {
 			next.parts = append(next.parts, batchPart{l, entries})
 		}
-		if l.needsOwedPrefixes() {
-			next.owed = append(next.owed, owedPart{log: l, owedFrame: owedFrame{Log: l.head.Log, RecordCount: l.head.RecordCount}})
+		if l.needsPendingPrefixes() {
+			next.pending = append(next.pending, pendingPart{
+				log: l, pendingFrame: pendingFrame{Log: l.head.Log, RecordCount: l.head.RecordCount},
+			})
 		}
-		next.lacksLog = next.lacksLog || l.state == stateAbsent || l.needsOwedPrefixes()
+		next.lacksLog = next.lacksLog || l.state == stateAbsent || l.needsPendingPrefixes()
 		next.awaitsCards = next.awaitsCards || l.installedCount < l.head.RecordCount
 		if l.isCopyDue() {
 			next.candidates = append(next.candidates, l)
@@ -232,8 +243,8 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 	f.sent = position{Sequence: next.through, JournalStart: max(f.sent.JournalStart, min(f.minWatermark, f.lastRouteSequence))}
 	f.mirrored.JournalStart, f.sent.ExportRevision = f.sent.JournalStart, f.exportRevision
 	f.mutex.Unlock()
-	owed, owedError := f.writeOwed(next.owed)
-	err = cmp.Or(err, owedError, fabric.WriteJSONFrame(f.writer, frameBatchEnd, f.sent))
+	pending, pendingError := f.writePending(next.pending)
+	err = cmp.Or(err, pendingError, fabric.WriteJSONFrame(f.writer, frameBatchEnd, f.sent))
 	if err != nil {
 		return 0, err
 	}
@@ -248,8 +259,8 @@ func (f *feed) sendBatch(next batch) (size int, err error) {
 				trimmed = append(trimmed, part.log)
 			}
 		}
-		for _, part := range owed {
-			part.log.acknowledgeOwed(part.owedFrame)
+		for _, part := range pending {
+			part.log.acknowledgePending(part.pendingFrame)
 		}
 	})
 	for _, l := range trimmed {
@@ -282,7 +293,6 @@ func (f *feed) waitForAcknowledgement(record func(acknowledgement)) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.progressTime = time.Now()
 	record(answer)
 	for id, reason := range answer.Failures {
 		if failed := f.logs[id]; failed != nil {

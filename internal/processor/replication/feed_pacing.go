@@ -17,11 +17,17 @@ const (
 	lightBatchInterval = 200 * time.Millisecond
 	// candidateInterval is how often the logs that the standby lacks are examined.
 	candidateInterval = 100 * time.Millisecond
+	// copyRetryInterval replaces all of these while a session is unprotected only because its copy has to follow a batch.
+	copyRetryInterval = 5 * time.Millisecond
 )
 
 // waitForWork returns when the batch after previous is due. previous started at startTime, and the next
 // one starts at least minInterval later, unless batchNeeded is signaled.
 func (f *feed) waitForWork(ctx context.Context, startTime time.Time, minInterval time.Duration, previous batch) error {
+	if previous.lacksLog && f.expectsCopy() {
+		_, err := f.waitForSignals(ctx, time.Now().Add(copyRetryInterval), f.batchNeeded, nil, nil)
+		return err
+	}
 	if _, err := f.waitForSignals(ctx, startTime.Add(minInterval), f.batchNeeded, nil, nil); err != nil {
 		return err
 	}

@@ -59,6 +59,19 @@ func TestBatchCountFollowsTheInputSize(t *testing.T) {
 	}
 }
 
+func TestCopyThatARecordHasDelayedWaitsForNoBatchInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, startTime := startCopyableActive(t), time.Now()
+		a.apply(RecordSweepStale)
+		previous := a.takeBatch(t, a.sequence-1)
+		err := a.feed.waitForWork(t.Context(), startTime, maxBatchInterval, previous)
+		if waited := time.Since(startTime); err != nil || len(previous.candidates) > 0 || waited != copyRetryInterval {
+			t.Errorf("after a batch with %d candidates, waitForWork returns %v after %s, expected none and %s",
+				len(previous.candidates), err, waited, copyRetryInterval)
+		}
+	})
+}
+
 func TestLoggedInputReusesTheMemoryOfAcknowledgedInput(t *testing.T) {
 	const updateCount = 100
 	a, update := newTestActive(t.Context(), t), encodeRandomUpdate(rand.New(rand.NewPCG(1, 0)))
@@ -78,5 +91,47 @@ func TestLoggedInputReusesTheMemoryOfAcknowledgedInput(t *testing.T) {
 	})
 	if allocationCount > 1 { // That is the result of takeEntries.
 		t.Errorf("a batch of %d UPDATEs allocates %v times, expected once", updateCount, allocationCount)
+	}
+}
+
+func TestNeighborBehindTheJournalWakesAnIdleFeed(t *testing.T) {
+	endpoint := fabrictest.ListenAll(t, 0)[0]
+	synctest.Test(t, func(t *testing.T) {
+		a := newTestActive(t.Context(), t)
+		a.feed.programmer = cardlink.NewProgrammer(t.Context(), endpoint, fabric.Epoch{Counter: 1}, slog.New(slog.DiscardHandler))
+		a.takeBatch(t, a.sequence)
+		a.connect()
+		last := a.takeBatch(t, a.sequence)
+		a.log.acknowledge()
+		a.feed.isNonstop, a.feed.mirrored.JournalStart, last.lacksLog = true, 1, false
+		select {
+		case <-a.feed.changed:
+		default:
+		}
+		time.AfterFunc(time.Second, func() {
+			a.feed.mutex.Lock()
+			defer a.feed.mutex.Unlock()
+			a.log.setBehindJournal(true)
+		})
+		startTime := time.Now()
+		if err := a.feed.waitForWork(t.Context(), startTime, minBatchInterval, last); err != nil || time.Since(startTime) != time.Second {
+			t.Errorf("the feed has waited %s and returned %v, expected 1s and no error", time.Since(startTime), err)
+		}
+	})
+}
+
+func TestRecordThatIsAcknowledgedBeforeItsEndWakesAnIdleFeed(t *testing.T) {
+	a := newTestActive(t.Context(), t)
+	a.takeBatch(t, a.sequence)
+	a.connect()
+	a.disconnect()
+	a.log.Apply(Record{Kind: RecordPublishStaleMarks}, func() {
+		a.publish()
+		a.takeBatch(t, a.sequence)
+		a.log.acknowledge()
+		<-a.feed.changed
+	})
+	if !a.log.needsPendingPrefixes() || len(a.feed.changed) == 0 {
+		t.Errorf("needsPendingPrefixes is %t with %d signals, expected true and 1", a.log.needsPendingPrefixes(), len(a.feed.changed))
 	}
 }

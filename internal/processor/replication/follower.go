@@ -34,6 +34,8 @@ const (
 	// copyPipelineDepth is the number of copies that may wait for another process while the
 	// cores decode others. On a saturated machine those round trips outlast the decoding.
 	copyPipelineDepth = 3
+	// progressInterval separates the reports of progress within one batch.
+	progressInterval = 500 * time.Millisecond
 )
 
 // follower applies one stream to a State.
@@ -49,6 +51,9 @@ type follower struct {
 	replicaQueue, mirrorQueue taskQueue
 	// loader is nil between two rounds.
 	loader *rib.CopyLoader
+	// reportsProgress is start.AcceptsProgress. progressTime is when the active processor was last sent anything.
+	reportsProgress bool
+	progressTime    time.Time
 
 	// busy lists the neighbors that may have a task in the current batch.
 	busy          []*HeldNeighbor
@@ -122,13 +127,20 @@ func (f *follower) run(ctx context.Context) (err error) {
 		}
 		if err == nil && (frameType == frameCopy || frameType == frameRoundEnd || frameType == frameBatchEnd) {
 			answer.Failures = f.finishImports()
-			err = fabric.WriteJSONFrame(f.connection, frameAcknowledgement, answer)
+			err = f.acknowledge(answer)
 			f.standby.OnCopy.report(f.loader != nil)
+		} else if err == nil && f.reportsProgress && time.Since(f.progressTime) >= progressInterval {
+			err = f.acknowledge(acknowledgement{IsProgress: true})
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (f *follower) acknowledge(answer acknowledgement) error {
+	f.progressTime = time.Now()
+	return fabric.WriteJSONFrame(f.connection, frameAcknowledgement, answer)
 }
 
 // applyInstalled takes a part of the first copy of the FIB. The state is not usable before the batch that follows it.
@@ -149,7 +161,7 @@ func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, p
 		}
 	}
 	// These frames change what the earlier routes mean to the mirror, or read it.
-	if frameType == frameLayout || frameType == framePorts || frameType == frameNextHops || frameType == frameOwed {
+	if frameType == frameLayout || frameType == framePorts || frameType == frameNextHops || frameType == framePending {
 		if err := f.mirrorQueue.wait(); err != nil {
 			return err
 		}
@@ -180,8 +192,8 @@ func (f *follower) applyFrame(ctx context.Context, frameType fabric.FrameType, p
 		return err
 	case frameFlush, frameLogStart, frameRecord, frameInput:
 		return f.applyLogFrame(ctx, frameType, payload)
-	case frameOwed:
-		return f.receiveOwed(payload)
+	case framePending:
+		return f.receivePending(payload)
 	case frameBatchEnd:
 		var reached position
 		if err := json.Unmarshal(payload, &reached); err != nil {

@@ -20,8 +20,8 @@ type HeldNeighbor struct {
 	Stream *rib.Stream
 	// isDamaged is set if the paths match no position in the log, as after a copy that has failed.
 	isDamaged bool
-	// owedSequence is 0, or that of the rib.OwedPrefixes that Stream has.
-	owedSequence uint64
+	// pendingSequence is 0, or that of the rib.PendingPrefixes that Stream has.
+	pendingSequence uint64
 	// spare is nil, or an unused connection to the card, which saves a successor the handshake.
 	spare net.Conn
 	// resendBuffer is nil, or resident memory for the relay of a successor.
@@ -65,7 +65,7 @@ func flushFamilies(routes *rib.Neighbor) {
 
 // openStream starts the stream of the last established connection.
 func (h *HeldNeighbor) openStream() {
-	h.Stream, h.owedSequence = OpenStream(h.Routes, h.LastNegotiated), 0
+	h.Stream, h.pendingSequence = OpenStream(h.Routes, h.LastNegotiated), 0
 	for family, count := range h.Input.RefreshCounts {
 		if count > 0 {
 			h.Stream.RefreshFor(route.Family(family), count)

@@ -27,7 +27,7 @@ func (s *State) admitContinuation(successor Successor, result *Continued, attemp
 	}
 	successor.Logger.Warn("the card is late, and will join with its BGP connection", "card", result.Card, "neighbor", result.Neighbor)
 	sequence := s.journalStart
-	if result.owedSequence >= s.journalStart {
+	if result.pendingSequence >= s.journalStart {
 		sequence = 0
 	}
 	result.IsLate, result.Watermarks = true, result.Stream.AssumeLateWatermarks(sequence, s.exportRevision)

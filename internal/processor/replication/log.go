@@ -50,7 +50,7 @@ type Log struct {
 
 	backlog
 	copyState
-	owedState
+	pendingState
 }
 
 // LogOptions configure a new Log.
@@ -158,6 +158,9 @@ func (l *Log) Apply(record Record, publish func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	l.applyingCount--
+	if l.needsPendingPrefixes() { // The standby has acknowledged the record meanwhile.
+		s.changed.Notify()
+	}
 }
 
 // RecordInput logs whole messages that the RIB has imported. state includes them.

@@ -293,6 +293,7 @@ func TestImportWaitsForTheStandbyOnlyUntilTheTimeout(t *testing.T) {
 		a := newTestActive(t.Context(), t)
 		a.connect()
 		a.receive(encodeRandomUpdate(rand.New(rand.NewPCG(1, 1))))
+		a.feed.hasMirror = true
 		const readSize = 1 << 20
 		// importFor returns how long size bytes of input have waited.
 		importFor := func(size int) time.Duration {

@@ -181,7 +181,7 @@ func (s *Sender) explainRetention(l *Log, statuses map[cardlink.ConnectionID]car
 	switch {
 	case !isReported || len(connections) == 0 || status.InputStart > connections[len(connections)-1].Input.Offset:
 		return "its card does not retain the input that the standby lacks"
-	case l.mayContinue() && (err != nil || max(watermark.Sequence, l.getOwedSequence()) < s.mirrored.JournalStart):
+	case l.mayContinue() && (err != nil || max(watermark.Sequence, l.getPendingSequence()) < s.mirrored.JournalStart):
 		return "the standby does not know yet what the neighbor has been sent"
 	default:
 		return ""

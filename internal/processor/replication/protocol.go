@@ -70,7 +70,7 @@ const (
 	frameCopy     // []Description as JSON
 	frameRoundEnd // empty
 	frameFlush    // LogID as JSON, whose paths are deleted
-	frameOwed     // owedFrame as JSON
+	framePending  // pendingFrame as JSON
 	frameNextHops // []route.DynamicNextHop as JSON, ahead of the routes that name them
 )
 
@@ -100,6 +100,8 @@ type start struct {
 	Logs        []LogID
 	// Resumed has the position from which the log follows for those of request.Sessions that stay.
 	Resumed []Description
+	// AcceptsProgress permits acknowledgements with IsProgress.
+	AcceptsProgress bool `json:",omitempty"`
 }
 
 // position is the state of the mirror after a batch.
@@ -112,6 +114,8 @@ type position struct {
 }
 
 type acknowledgement struct {
+	// IsProgress marks one that answers nothing. It shows that the standby is applying a long batch.
+	IsProgress bool `json:",omitempty"`
 	// Failures has the reason for each log that the standby no longer follows.
 	Failures map[LogID]string `json:",omitempty"`
 	// Postponed lists the logs of a frameCopy whose paths the standby has not started to load.

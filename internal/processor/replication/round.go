@@ -60,12 +60,17 @@ func (f *feed) extendRound() bool {
 	if f.round.completionTime.IsZero() {
 		f.round.completionTime = time.Now()
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, l := range f.logs {
+	return f.expectsCopy() && time.Since(f.round.completionTime) < maxRoundExtension
+}
+
+// expectsCopy reports whether the copy of a log is due, or waits only for one of its records.
+func (s *Sender) expectsCopy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, l := range s.logs {
 		isAboutToBeDue := l.applyingCount > 0 || l.installedCount < l.head.RecordCount || l.isCopyDue()
 		if isAboutToBeDue && l.state == stateAbsent && l.dropReason == "" && l.routeState != RoutesIncomplete {
-			return time.Since(f.round.completionTime) < maxRoundExtension
+			return true
 		}
 	}
 	return false
@@ -124,6 +129,9 @@ func (f *feed) copyPaths(logs []*Log, descriptions []Description) (isComplete bo
 		for _, l := range logs {
 			if l.state == stateCopying && slices.Contains(answer.Postponed, l.head.Log) {
 				l.forget()
+			} else if l.state == stateHeld {
+				// A record has ended the copy and the paths, and the log has started again without any.
+				delete(answer.Failures, l.head.Log)
 			}
 		}
 	})

@@ -67,7 +67,7 @@ type Sender struct {
 	// resumeTimer runs while no feed does.
 	resumeTimer *time.Timer
 	coldStart   coldStart
-	// progressTime is when the standby last acknowledged something, or read the end of a copy.
+	// progressTime is when the standby last acknowledged something, reported progress, or read the end of a copy.
 	progressTime time.Time
 
 	// The remaining fields describe the standby, and are zero without one.

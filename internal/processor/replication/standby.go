@@ -175,6 +175,7 @@ func (s *Standby) followStream(ctx context.Context, epoch fabric.Epoch) (hasStar
 	s.state.Mirror.Position.Epoch = epoch
 	s.state.Tables.GetRIB().SetFollowedEpochEnd(epochEnd)
 	stream := follower{standby: s, State: s.state, epoch: epoch, connection: connection, reader: bufio.NewReaderSize(connection, streamBufferSize)}
+	stream.reportsProgress = started.AcceptsProgress
 	stream.resumeLogs(ctx, started)
 	return true, stream.run(ctx)
 }

@@ -78,7 +78,7 @@ func (r *logReplay) continueSession() (err error) {
 	return err
 }
 
-// checkWatermarks returns the watermarks of status, if the standby knows every change after them or what the neighbor is owed.
+// checkWatermarks returns the watermarks of status, if the standby knows every change after them or what is pending for the neighbor.
 func (c *Continued) checkWatermarks(status cardlink.RelayStatus) (watermarks Watermarks, err error) {
 	journalStart := c.state.journalStart
 	if len(status.Watermark) == 0 { // The neighbor has been sent no UPDATE.
@@ -88,7 +88,7 @@ func (c *Continued) checkWatermarks(status cardlink.RelayStatus) (watermarks Wat
 		return watermarks, nil
 	}
 	watermarks, lowest, err := decodeWatermarks(status, c.state.Mirror.Position.Epoch, c.Negotiated.Families)
-	if err == nil && max(lowest.Sequence, c.owedSequence) < journalStart {
+	if err == nil && max(lowest.Sequence, c.pendingSequence) < journalStart {
 		err = fmt.Errorf("its watermark %d precedes the journal, which starts at %d", lowest.Sequence, journalStart)
 	}
 	return watermarks, err

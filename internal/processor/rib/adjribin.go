@@ -6,10 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/column"
+	"nsfr/internal/processor/rib/decision"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/route"
 )
 
@@ -30,7 +34,7 @@ type adjRIBIn struct {
 	// importer thus validates attributes while selection reads the paths.
 	writerMutex sync.Mutex
 	sets        intern.Store
-	classes     classTable
+	classes     pathclass.Table
 	// details is indexed by set ID.
 	details paged.Array[setDetails]
 	ports   usedPorts
@@ -75,6 +79,8 @@ type adjRIBIn struct {
 	spared bitset.Set
 	// publishesMarks is set from PublishStaleMarks until the sweep.
 	publishesMarks bool
+	// isExpiryImminent is set from PrepareExpiry until the sweep.
+	isExpiryImminent bool
 	resendState
 	// withdrawn holds the prefixes that the neighbor withdrew while it was awaited.
 	withdrawn bitset.Set
@@ -87,22 +93,33 @@ type adjRIBInView struct {
 	neighbor *Neighbor
 	rules    *importRules
 	sets     intern.View
-	classes  []pathClass
+	classes  []pathclass.Class
 	// classFlags is the union of the flags of all paths.
-	classFlags classFlags
+	classFlags pathclass.Flags
 	details    paged.Array[setDetails]
 	// ports includes those of all classified paths.
 	ports []route.PortID
 	// regularKey is the key of a path whose class has no flags, except for its rank.
-	regularKey decisionKey
+	regularKey decision.Key
 	isClient   bool
 	// generation changes with the meaning of a cell: when set IDs are freed, and with the rules or the router ID.
 	generation uint16
 }
 
-// hasOverflowClass reports whether a cell may have overflowClassIndex.
+// hasOverflowClass reports whether a cell may have pathclass.OverflowIndex.
 func (v *adjRIBInView) hasOverflowClass() bool {
-	return len(v.classes) == maxClassCount
+	return len(v.classes) == pathclass.MaxCount
+}
+
+func (v *adjRIBInView) getOrigin() bestpath.Origin {
+	switch {
+	case !v.rules.isInternal():
+		return bestpath.Origin{Source: v.neighbor.source, Kind: bestpath.KindExternal}
+	case v.isClient:
+		return bestpath.Origin{RouterID: v.regularKey.RouterID, Source: v.neighbor.source, Kind: bestpath.KindClient}
+	default:
+		return bestpath.Origin{RouterID: v.regularKey.RouterID, Source: v.neighbor.source, Kind: bestpath.KindNonClient}
+	}
 }
 
 func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
@@ -111,7 +128,7 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 		neighbor: neighbor,
 		paths:    column.New(&t.rib.pool),
 		sets:     intern.NewStore(&t.rib.pool),
-		classes:  newClassTable(),
+		classes:  pathclass.NewTable(),
 		details:  paged.NewArray[setDetails](&t.rib.pool, 0),
 		rules:    newImportRules(t, &neighbor.config, newSetCodec(t, &neighbor.config)),
 		isClient: neighbor.config.ReflectorClient,
@@ -122,9 +139,9 @@ func newAdjRIBIn(t *table, neighbor *Neighbor) *adjRIBIn {
 
 // publishState refreshes the view and the counters.
 func (in *adjRIBIn) publishState() {
-	key := decisionKey{neighborAS: in.neighbor.as, routerID: encodeIdentifier(in.routerID), isInternal: in.rules.isInternal()}
+	key := decision.Key{NeighborAS: in.neighbor.as, RouterID: encodeIdentifier(in.routerID), IsInternal: in.rules.isInternal()}
 	in.view = adjRIBInView{
-		in.neighbor, in.rules, in.sets.View, in.classes.classes, in.classes.flags, in.details, in.ports.list,
+		in.neighbor, in.rules, in.sets.View, in.classes.Classes, in.classes.Flags, in.details, in.ports.list,
 		key, in.isClient, in.view.generation,
 	}
 	in.publishedCounts.received.Store(int64(in.paths.Len()))
@@ -162,8 +179,9 @@ func (in *adjRIBIn) scheduleWork() {
 		r.importer.limiter.attachedCount.Add(count - in.publishedCounts.attached.Swap(count))
 	}
 	in.publishedCounts.hasGarbage.Store(in.replacedCount > 0)
-	if in.setPinCount == 0 && (needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) || in.sets.HasLargeSizeDoubled() && in.replacedCount > 0 ||
-		in.paths.Len() == 0 && in.replacedCount > 0) {
+	isWorthwhile := needsCompaction(in.replacedCount, in.sets.Len(), in.paths.Len()) ||
+		in.replacedCount > 0 && (in.sets.HasLargeSizeDoubled() || in.paths.Len() == 0)
+	if in.setPinCount == 0 && isWorthwhile {
 		r.importer.compactor.request(in)
 	}
 	if in.table.hasDirty.Load() {
@@ -183,7 +201,7 @@ func (in *adjRIBIn) markCellDirty(id, cell uint32) {
 	if in.unclassified.Has(id) {
 		in.table.markDirty(id)
 	} else {
-		in.table.markPathDirty(id, in.neighbor.source, in.view.classes[getClassIndex(cell)].preference)
+		in.table.markPathDirty(id, in.neighbor.source, in.view.classes[pathclass.GetIndex(cell)].Preference)
 	}
 }
 
@@ -211,7 +229,7 @@ func (in *adjRIBIn) isFeedPacked() bool {
 func (in *adjRIBIn) storeSets(sets [][]byte, setIDs []uint32) error {
 	isPacked := in.isFeedPacked()
 	for _, set := range sets {
-		in.receivedSetCount += countTrue(set != nil)
+		in.receivedSetCount += hotloop.CountTrue(set != nil)
 	}
 	if isPacked {
 		return in.sets.AppendAll(sets, setIDs)
@@ -226,7 +244,7 @@ func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []by
 	const maxCachedListMask = 254
 	annotation := in.sets.GetAnnotation(setID)
 	if listMask <= maxCachedListMask && uint64(*annotation>>8) == listMask+1 {
-		return makeCell(uint8(*annotation), setID), nil
+		return pathclass.MakeCell(uint8(*annotation), setID), nil
 	}
 	if set == nil {
 		set = evaluator.expandSet(in.rules, in.sets.Get(setID))
@@ -236,11 +254,11 @@ func (in *adjRIBIn) classifySet(evaluator *pathEvaluator, setID uint32, set []by
 		return 0, err
 	}
 	in.hasThirdPartyNextHop = in.hasThirdPartyNextHop || evaluator.hasThirdPartyNextHop
-	classIndex := in.classes.internClass(in.storeDetails(setID, class, evaluator.attributes.OriginatorID))
+	classIndex := in.classes.Intern(in.storeDetails(setID, class, evaluator.attributes.OriginatorID))
 	if listMask <= maxCachedListMask {
 		*annotation = uint16(listMask+1)<<8 | uint16(classIndex)
 	}
-	return makeCell(classIndex, setID), nil
+	return pathclass.MakeCell(classIndex, setID), nil
 }
 
 // classifyRun is classifySet for paths with one attribute set and the given list masks.
@@ -265,7 +283,7 @@ func (in *adjRIBIn) rejectMartians(ids, cells []uint32) {
 		index.PrefetchPrefixes(ids)
 		for position, id := range ids {
 			if index.GetPrefix(id).IsMartian() {
-				cells[position] = makeCell(rejectedClassIndex, getSetID(cells[position]))
+				cells[position] = pathclass.MakeCell(pathclass.RejectedIndex, pathclass.GetSetID(cells[position]))
 			}
 		}
 	}
@@ -273,7 +291,7 @@ func (in *adjRIBIn) rejectMartians(ids, cells []uint32) {
 
 // countAccepted returns 1 for the cell of an accepted path and otherwise 0.
 func countAccepted(cell uint32) int {
-	return countTrue(getClassIndex(cell) != rejectedClassIndex)
+	return hotloop.CountTrue(pathclass.GetIndex(cell) != pathclass.RejectedIndex)
 }
 
 func sumAccepted(cells []uint32) (acceptedCount int) {
@@ -301,9 +319,9 @@ func (in *adjRIBIn) storePaths(ids, cells, scratch []uint32) {
 	}
 	in.countChanges(cells, previous)
 	passing, urgent := in.filterChanges(ids, cells, previous, scratch[len(ids):])
-	in.table.markImported(passing, urgent, previous)
+	in.table.markEachDirty(passing, previous)
 	if len(urgent) > 0 {
-		in.table.urgent.add(in.neighbor.source, urgent)
+		in.table.urgent.Add(in.neighbor.source, urgent)
 	}
 }
 
@@ -326,12 +344,12 @@ func (in *adjRIBIn) countChanges(cells, previous []uint32) {
 }
 
 // filterChanges returns, in reused storage, the ids whose change from
-// previous to cells can affect selection, and those of them for the urgentQueue.
+// previous to cells can affect selection, and those of them for the fairqueue.Queue.
 func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passing, urgent []uint32) {
 	cells, previous, passing, urgent = cells[:len(ids)], previous[:len(ids)], buffer[:len(ids)], in.urgentIDs[:0]
-	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.preferences, 0
-	_, tieBreak := in.view.getTieBreakBounds()
-	if in.table.rib.topology.Load().sharesAS[source] || in.classes.flags.has(classHasForeignAS) {
+	filters, source, preferences, count := &in.table.filters, in.neighbor.source, &in.classes.Preferences, 0
+	_, tieBreak := in.view.regularKey.GetTieBreakBounds()
+	if in.table.rib.topology.Load().sharesAS[source] || in.classes.Flags.Has(pathclass.HasForeignAS) {
 		tieBreak = math.MaxUint32 // The path may eliminate the winner of a tie by its MED.
 	}
 	for position, id := range ids {
@@ -340,7 +358,7 @@ func (in *adjRIBIn) filterChanges(ids, cells, previous, buffer []uint32) (passin
 			continue
 		}
 		// The old path counts too: it may have eliminated another by its MED.
-		filter, preference := filters.At(id).Load(), max(preferences[getClassIndex(cell)], preferences[getClassIndex(oldCell)])
+		filter, preference := filters.At(id).Load(), max(preferences[pathclass.GetIndex(cell)], preferences[pathclass.GetIndex(oldCell)])
 		if passesFilter(filter, source, preference) && !in.table.losesTie(id, filter, preference, tieBreak) {
 			passing[count] = id
 			count++

@@ -1,6 +1,8 @@
 package rib
 
 import (
+	"nsfr/internal/processor/rib/bestpath"
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/wire/route"
 )
@@ -36,13 +38,13 @@ func (t *table) loadFingerprint(id uint32, fingerprint uint64) {
 
 // compareWithLoadedEntry returns further flags for the route of a prefix that was pinned
 // to an entry from the cards in its previous state. The caller holds t.mutex.
-func (t *table) compareWithLoadedEntry(id uint32, previous *prefixState) routeFlags {
+func (t *table) compareWithLoadedEntry(id uint32, previous *prefixState) export.RouteFlags {
 	state := t.states.At(id)
 	if state.entry.Source == route.NoSource && previous.entry.Flags&route.HasOtherPath == 0 && !t.hasChangedImports {
-		return routeHasNoReplacement
+		return export.RouteHasNoReplacement
 	}
-	if previous.flags.has(flagUnresolved) && t.differsFromLoadedEntry(id, getFingerprint(&t.attributes.View, state.attributeID)) {
-		return routeIsDisplaced // A neighbor whose export rejects this route may hold the earlier one.
+	if previous.flags.has(flagUnresolved) && t.differsFromLoadedEntry(id, t.getFingerprint(state.attributeID)) {
+		return export.RouteIsDisplaced // A neighbor whose export rejects this route may hold the earlier one.
 	}
 	return 0
 }
@@ -55,9 +57,9 @@ func (t *table) hasChangedPath(id, attributeID uint32, records *intern.View) boo
 	if state := t.states.At(id); !state.flags.has(flagUnresolved) {
 		return state.attributeID != 0 && state.attributeID != attributeID
 	}
-	fingerprint := getFingerprint(records, attributeID)
-	if int(id) < t.inheritedEntries.Len() && t.inheritedEntries.At(id).fingerprint != 0 {
-		return t.inheritedEntries.At(id).fingerprint != fingerprint
+	fingerprint := bestpath.GetFingerprint(records, attributeID)
+	if int(id) < t.inheritedEntries.Len() && t.inheritedEntries.At(id).Fingerprint != 0 {
+		return t.inheritedEntries.At(id).Fingerprint != fingerprint
 	}
 	return t.differsFromLoadedEntry(id, fingerprint)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 
+	"nsfr/internal/processor/rib/nexthopid"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -12,12 +13,8 @@ import (
 // client of a route server (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1). It is up while that subnet's base port is.
 // The cards resolve its MAC address, and use the backup while they have none.
 
-const (
-	// maxNeighborAttachedCount limits the attached next hops of one neighbor in each family. The largest exchanges have about 1,000.
-	maxNeighborAttachedCount = 4096
-	// maxSharedAttachedCount limits the sum over all neighbors. It leaves IDs for the imports that are running.
-	maxSharedAttachedCount = 20_000
-)
+// maxNeighborAttachedCount limits the attached next hops of one neighbor in each family. The largest exchanges have about 1,000.
+const maxNeighborAttachedCount = 4096
 
 // isRouteServer reports whether the neighbor may pass on routes without becoming their next hop.
 func (r *importRules) isRouteServer() bool {
@@ -30,7 +27,7 @@ func (r *importRules) findAttachedHost(address netip.Addr) route.PortID {
 	if r.basePort == route.NoPort || !address.IsValid() || !route.IsAttachedAddress(r.subnets[route.FamilyOf(address)], address) {
 		return route.NoPort
 	}
-	return r.nextHops.intern(route.NextHopKey{Port: r.basePort, Address: address})
+	return r.nextHops.Intern(route.NextHopKey{Port: r.basePort, Address: address})
 }
 
 // countAttachedHosts returns the number in the family with the most and in both. They include those of unreferenced sets.
@@ -49,7 +46,7 @@ func (n *Neighbor) needsAttachedCheck() bool {
 }
 
 func (l *limiter) needsAttachedCheck() bool {
-	return l.attachedCount.Load() > addGarbageAllowance(maxSharedAttachedCount)
+	return l.attachedCount.Load() > addGarbageAllowance(nexthopid.MaxSharedAttachedCount)
 }
 
 // enforceAttachedLimits resets the neighbors that exceed their own limit, and then the largest users of the shared one.
@@ -67,16 +64,16 @@ func (l *limiter) enforceAttachedLimits(neighbors []*Neighbor) {
 				"routes have %d third-party next hops, and the limit is %d", maxCount, maxNeighborAttachedCount))
 		}
 	}
-	evictLargestUsers(neighbors, usages, maxSharedAttachedCount, "third-party next hops")
+	evictLargestUsers(neighbors, usages, nexthopid.MaxSharedAttachedCount, "third-party next hops")
 }
 
 // hasLeftSubnet reports whether id is an attached next hop that the subnets of its base port no longer cover.
 func (t *topology) hasLeftSubnet(id route.PortID) bool {
-	key := t.nextHops.findKey(id)
+	key := t.nextHops.FindKey(id)
 	return key.GetBasePort() != route.NoPort && !route.IsAttachedAddress(t.getPort(id).Subnets[route.FamilyOf(key.Address)], key.Address)
 }
 
 // getSupplyingPort returns the base port for an attached next hop, and any other id as it is.
 func (t *topology) getSupplyingPort(id route.PortID) route.PortID {
-	return cmp.Or(t.nextHops.findKey(id).GetBasePort(), id)
+	return cmp.Or(t.nextHops.FindKey(id).GetBasePort(), id)
 }

@@ -41,18 +41,16 @@ func (r *RIB) Commit(edit func(*Transaction)) {
 // applyRules changes the export rules last, when no outdated route can be announced under them.
 func (tx *Transaction) applyRules() {
 	r := tx.rib
-	r.publisher.publishMutex.Lock()
-	defer r.publisher.publishMutex.Unlock()
+	r.exporter.PausePublication()
+	defer r.exporter.ResumePublication()
 	neighbors := slices.Collect(r.topology.Load().iterateNeighbors)
-	configs := make([]NeighborConfig, len(neighbors))
+	configs, changesExport := make([]NeighborConfig, len(neighbors)), false
 	for index, n := range neighbors {
 		config, isReconfigured := tx.configs[n]
 		if !isReconfigured {
 			config = n.config
 		}
-		if configs[index] = config; !config.hasSameExport(&n.config) {
-			tx.markAllOutdated()
-		}
+		configs[index], changesExport = config, changesExport || !config.hasSameExport(&n.config)
 	}
 	r.runInParallel(len(neighbors), func(index int) {
 		for _, in := range neighbors[index].received {
@@ -60,6 +58,10 @@ func (tx *Transaction) applyRules() {
 		}
 	})
 	for _, t := range r.tables {
+		if changesExport {
+			t.markExportsOutdated()
+		}
+		t.markRetaggedOutdated()
 		t.originateDefaultRoute(configs)
 		t.startConfigVersion()
 	}
@@ -85,20 +87,24 @@ func (tx *Transaction) markAllOutdated() {
 func (t *table) markAllOutdated() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if idLimit := t.index.GetIDLimit(); t.outdated.Len() < int(idLimit) {
-		for id := range idLimit {
-			t.markOutdated(id)
-		}
+	for idLimit := t.index.GetIDLimit(); t.markedIDCount < idLimit; t.markedIDCount++ {
+		t.markOutdated(t.markedIDCount)
 	}
+}
+
+// markExportsOutdated keeps the filters. Without them, each table transfer or flush during the re-export would
+// start a pass over its whole table. It needs the selection lock.
+func (t *table) markExportsOutdated() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.outdated.AddAllBelow(t.index.GetIDLimit())
 }
 
 // markOutdated needs the selection lock and t.mutex.
 func (t *table) markOutdated(id uint32) {
-	if !t.outdated.Has(id) {
-		t.outdated.Add(id)
-		if filter := t.filters.At(id); filter.Load() != 0 { // It is a preference under the previous rules.
-			filter.Store(outdatedFilter)
-		}
+	t.outdated.Add(id)
+	if filter := t.filters.At(id); filter.Load() != 0 { // It is a preference under the previous rules.
+		filter.Store(outdatedFilter)
 	}
 }
 
@@ -118,19 +124,11 @@ func (in *adjRIBIn) markPathsOutdated() {
 
 // startConfigVersion keeps the outdated prefixes from the new export rules. The caller holds the selection lock.
 func (t *table) startConfigVersion() {
-	e := &t.export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.configVersion++
-	if t.outdated.Len() > 0 {
-		t.expediteUnsentChanges()
-	}
-	e.outdated.AddSet(&t.outdated)
-	t.outdated.AddSet(&e.outdated) // A selection that is still unpublished has the previous version.
-	e.hasOutdated.Store(e.outdated.Len() > 0)
+	t.markedIDCount = 0
+	t.export.StartCommit(&t.outdated)
 }
 
 // hasOutdatedPrefixes reports whether a commit has yet to reach a prefix. It takes no lock.
 func (r *RIB) hasOutdatedPrefixes() bool {
-	return r.tables[route.IPv4].export.hasOutdated.Load() || r.tables[route.IPv6].export.hasOutdated.Load()
+	return r.tables[route.IPv4].export.HasOutdatedPrefixes() || r.tables[route.IPv6].export.HasOutdatedPrefixes()
 }

@@ -10,6 +10,7 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/route"
 )
 
@@ -34,7 +35,7 @@ func formatFeedAndMED(index, version int) string {
 // countVersionRoutes counts the routes of receiver that came from the second feed under version of commitPreferences.
 func countVersionRoutes(receiver *receiver, version int) (count int) {
 	for _, description := range receiver.getRoutes() {
-		count += countTrue(strings.Contains(description, formatFeedAndMED(1, version)))
+		count += hotloop.CountTrue(strings.Contains(description, formatFeedAndMED(1, version)))
 	}
 	return count
 }
@@ -70,7 +71,7 @@ func TestLostFeedIsReplacedWithoutReselector(t *testing.T) {
 				waitUntilIdle()
 				assertEqual(t, "route count of version 2", countVersionRoutes(receiver, 2), len(customerPrefixes))
 				assertEqual(t, "lost route count", len(receiver.takeLostPrefixes()), 0)
-				assertEqual(t, "replaced export count", len(r.tables[route.IPv4].export.replacedExports), 0)
+				assertEqual(t, "replaced export count", r.getExportStats().ReplacedRulesCount, 0)
 			})
 		})
 	}
@@ -207,7 +208,7 @@ func checkRandomPreferences(t *testing.T, r *testRouter, s *testStandby, activeS
 		routes, entries := receiver.getRoutes(), r.fib.getEntries()
 		for position, prefix := range customerPrefixes {
 			if !slices.ContainsFunc(versions, func(version int) bool {
-				index := countTrue(version%2 == 1 || !hasFirstPath[position])
+				index := hotloop.CountTrue(version%2 == 1 || !hasFirstPath[position])
 				return strings.Contains(routes[prefix], formatFeedAndMED(index, version)) && entries[prefix].Port == r.ports[index].ID
 			}) {
 				t.Fatalf("%s has the route %q and the entry %v, which follow from none of the versions %v", prefix, routes[prefix], entries[prefix], versions)
@@ -298,7 +299,7 @@ func TestPathOfResetNeighborReplacesLostRouteDuringCommit(t *testing.T) {
 	})
 }
 
-func TestHeldWithdrawalAwaitsOvertakenReplacement(t *testing.T) {
+func TestHeldWithdrawalAwaitsOutdatedReplacement(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		r.announce(0, customerPrefixes...)
 		r.HoldWithdrawals(route.IPv4, true)

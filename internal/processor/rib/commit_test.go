@@ -13,6 +13,7 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/decision"
 	"nsfr/internal/wire/route"
 )
 
@@ -64,8 +65,13 @@ func commitPolicies(neighbors [3]*Neighbor, firstImport, secondImport, lastExpor
 	})
 }
 
+// compileTagPolicy also has a term that no route matches, so its commit as an import policy evaluates every path.
 func compileTagPolicy(tag config.Community) *policy.Policy {
-	return compilePolicy(config.Term{Set: config.Set{AddCommunities: []config.Community{tag}}})
+	return compilePolicy(makeTagTerm(tag), config.Term{Match: config.Match{ASPathLength: config.PathLength{Min: 1000 + uint32(tag)}}})
+}
+
+func makeTagTerm(tag config.Community) config.Term {
+	return config.Term{Set: config.Set{AddCommunities: []config.Community{tag}}}
 }
 
 // commitTags sends the last neighbor the routes of the first, the customer, and none of the second,
@@ -116,7 +122,7 @@ func TestConsecutiveCommitsThatChangeNoExportSendNothing(t *testing.T) {
 	})
 }
 
-func TestCommitsThatOvertakePublicationsSendNothing(t *testing.T) {
+func TestCommitsThatOutdatePublicationsSendNothing(t *testing.T) {
 	runWithTags(t, func(t *testing.T, r *testRouter, _ *testStandby) {
 		steps := blockReselector(t.Context(), r.RIB)
 		commitTags(r.neighbors, 1, 1)
@@ -161,7 +167,7 @@ func TestComparisonThatStartsInsideCommitSendsNothing(t *testing.T) {
 		go func() { commitExport(2); close(committed) }()
 		waitUntilLocking("setConfig")
 		r.fib.setBlocked(false)
-		waitUntilLocking("(*table).publish")
+		waitUntilLocking("(*Table).publishRoutes")
 		r.neighbors[2].mutex.Unlock()
 		<-committed
 		r.assertSent(0, 0)
@@ -347,18 +353,19 @@ func TestPathCacheDistinguishesRulesAndRouterIDs(t *testing.T) {
 		r.announce(0, customerPrefixes[0])
 		in, loader := r.neighbors[0].received[route.IPv4], new(pathLoader)
 		loader.startPass(in.table)
-		loadKey := func() decisionKey {
+		loadKey := func() decision.Key {
 			synctest.Wait()
 			id, _ := in.table.index.Find(customerPrefixes[0])
-			return loader.loadKey(&in.view, id, in.paths.Get(id))
+			key, _ := loader.LoadKey(&in.view, id, in.paths.Get(id))
+			return key
 		}
 		for _, med := range []uint32{5, 6} {
 			r.neighbors[0].Reconfigure(withImport(makeNeighborConfig(0), &testPolicy{compiled: compilePolicy(config.Term{Set: config.Set{MED: &med}})}))
 			waitUntilIdle()
-			assertEqual(t, "MED", loadKey().med, med)
+			assertEqual(t, "MED", loadKey().MED, med)
 		}
 		r.neighbors[0].Open(SessionParameters{RouterID: netip.AddrFrom4([4]byte{3: 7})})
-		assertEqual(t, "router ID", loadKey().routerID, 7)
+		assertEqual(t, "router ID", loadKey().RouterID, 7)
 	})
 }
 

@@ -6,8 +6,10 @@ import (
 	"sync"
 
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/processor/rib/pathclass"
 )
 
 // compactor is the queue of the Adj-RIBs-In that have unreferenced attribute
@@ -60,13 +62,14 @@ func (p setPin) isRevoked() bool {
 }
 
 func (p setPin) release() {
-	p.in.modify(func() { p.in.setPinCount -= countTrue(!p.isRevoked()) })
+	p.in.modify(func() { p.in.setPinCount -= hotloop.CountTrue(!p.isRevoked()) })
 }
 
-// revokePins ends the running copies, so that a standby that does not read retains no garbage.
+// revokePins ends the running copies, so that a standby that does not read pins no garbage.
 func (in *adjRIBIn) revokePins() {
 	var isPinned bool
-	if in.modify(func() { isPinned = in.setPinCount > 0 }); !isPinned {
+	in.modify(func() { isPinned = in.setPinCount > 0 })
+	if !isPinned {
 		return
 	}
 	r := in.table.rib
@@ -89,8 +92,8 @@ func (in *adjRIBIn) mergeDuplicateSets() bool {
 	var ids, cells []uint32
 	var evaluator pathEvaluator
 	for id, cell := range in.paths.All() {
-		if setID := canonicalIDs[getSetID(cell)]; setID != getSetID(cell) {
-			ids, cells = append(ids, id), append(cells, makeCell(getClassIndex(cell), setID))
+		if setID := canonicalIDs[pathclass.GetSetID(cell)]; setID != pathclass.GetSetID(cell) {
+			ids, cells = append(ids, id), append(cells, pathclass.MakeCell(pathclass.GetIndex(cell), setID))
 			in.copyDetails(&evaluator, id, cell, setID)
 		}
 	}
@@ -106,12 +109,13 @@ func (in *adjRIBIn) compact(isForLimit bool) (isPinned bool) {
 	in.table.rib.runShared(func() {
 		in.writerMutex.Lock()
 		defer in.writerMutex.Unlock()
-		if isPinned = in.setPinCount > 0; isPinned || isForLimit && !in.mergeDuplicateSets() && in.replacedCount == 0 {
+		isPinned = in.setPinCount > 0
+		if isPinned || isForLimit && !in.mergeDuplicateSets() && in.replacedCount == 0 {
 			return
 		}
 		isLive := make([]bool, in.sets.GetIDLimit())
 		for _, cell := range in.paths.All() {
-			isLive[getSetID(cell)] = true
+			isLive[pathclass.GetSetID(cell)] = true
 		}
 		previousDetails = in.compactDetails(isLive)
 		previousSets = in.sets.Compact(isLive)

@@ -5,6 +5,8 @@ import (
 
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/column"
+	"nsfr/internal/processor/rib/hotloop"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/route"
 )
 
@@ -22,7 +24,7 @@ type pathMatrix struct {
 	rows    []pathRow
 	columns []matrixColumn
 	// classFlags is the union of the flags of all columns.
-	classFlags classFlags
+	classFlags pathclass.Flags
 	// cells is in column-major order.
 	cells []uint32
 	// differences is 0 for a row that equals the previous one. Adjacent prefixes
@@ -40,8 +42,9 @@ type pathMatrix struct {
 }
 
 type matrixColumn struct {
-	view      *adjRIBInView
-	staleRows bitset.Set
+	view *adjRIBInView
+	// staleRows and expiringRows are those for which hasStaleMark and isAboutToExpire are true.
+	staleRows, expiringRows bitset.Set
 	// occupiedRows lists the rows with a path, unless isDense is set.
 	occupiedRows []uint32
 	isDense      bool
@@ -59,7 +62,7 @@ type pathRow struct {
 }
 
 type contender struct {
-	class       pathClass
+	class       pathclass.Class
 	maxScore    uint64
 	cell        uint32
 	next        int32
@@ -70,34 +73,34 @@ type contender struct {
 type scoreBounds struct {
 	lower, upper uint32
 	// uncertainFlags are the flags that reduce lower to 0.
-	uncertainFlags classFlags
+	uncertainFlags pathclass.Flags
 }
 
 func makeScore(preference, tieBreak uint32) uint64 {
 	return uint64(preference)<<32 | uint64(tieBreak)
 }
 
-func (b scoreBounds) getMinScore(class pathClass) uint64 {
-	if class.flags.has(b.uncertainFlags) {
-		return makeScore(class.preference, 0)
+func (b scoreBounds) getMinScore(class pathclass.Class) uint64 {
+	if class.Flags.Has(b.uncertainFlags) {
+		return makeScore(class.Preference, 0)
 	}
-	return makeScore(class.preference, b.lower)
+	return makeScore(class.Preference, b.lower)
 }
 
 func (m *pathMatrix) getScoreBounds(topology *topology, view *adjRIBInView) scoreBounds {
-	bounds := scoreBounds{uncertainFlags: classIsInexact}
-	bounds.lower, bounds.upper = view.getTieBreakBounds()
-	mayShareAS := topology.sharesAS[view.neighbor.source] || m.classFlags.has(classHasForeignAS)
-	if mayShareAS && topology.settings.MaximumPaths > 1 && !view.regularKey.isInternal {
+	bounds := scoreBounds{uncertainFlags: pathclass.IsInexact}
+	bounds.lower, bounds.upper = view.regularKey.GetTieBreakBounds()
+	mayShareAS := topology.sharesAS[view.neighbor.source] || m.classFlags.Has(pathclass.HasForeignAS)
+	if mayShareAS && topology.settings.MaximumPaths > 1 && !view.regularKey.IsInternal {
 		bounds.upper = math.MaxUint32 // A path that loses the later steps may still share the traffic of their winner.
 	}
 	switch {
-	case !m.classFlags.has(classHasMED):
+	case !m.classFlags.Has(pathclass.HasMED):
 	case topology.settings.AlwaysCompareMED:
-		bounds.uncertainFlags |= classHasMED
+		bounds.uncertainFlags |= pathclass.HasMED
 	case mayShareAS:
 		// A path that loses the later steps may still eliminate their winner by its MED.
-		bounds.uncertainFlags, bounds.upper = bounds.uncertainFlags|classHasMED, math.MaxUint32
+		bounds.uncertainFlags, bounds.upper = bounds.uncertainFlags|pathclass.HasMED, math.MaxUint32
 	}
 	return bounds
 }
@@ -107,9 +110,9 @@ func (m *pathMatrix) reset(ids []uint32, maxColumnCount int) {
 	rowCount := len(ids)
 	m.ids, m.classFlags = ids, 0
 	m.columns, m.contenders, m.occupiedRows = m.columns[:0], m.contenders[:0], m.occupiedRows[:0]
-	m.rows, m.differences = resize(m.rows, rowCount), resize(m.differences, rowCount)
-	m.thresholds, m.passingRows = resize(m.thresholds, rowCount), resize(m.passingRows, rowCount)
-	m.cells = resize(m.cells, rowCount*maxColumnCount)
+	m.rows, m.differences = hotloop.Resize(m.rows, rowCount), hotloop.Resize(m.differences, rowCount)
+	m.thresholds, m.passingRows = hotloop.Resize(m.thresholds, rowCount), hotloop.Resize(m.passingRows, rowCount)
+	m.cells = hotloop.Resize(m.cells, rowCount*maxColumnCount)
 	m.reader.Reset(ids)
 	clear(m.rows)
 	clear(m.differences)
@@ -135,10 +138,14 @@ func (m *pathMatrix) addColumn(in *adjRIBIn, view *adjRIBInView) {
 		}
 	}
 	// Equal cells do not imply an equal stale mark or an equal overflow class.
-	if in.publishesMarks || view.hasOverflowClass() {
+	if in.publishesMarks || in.isExpiryImminent || view.hasOverflowClass() {
 		for rowIndex, id := range m.ids {
-			if m.differences[rowIndex] = 1; in.hasStaleMark(id) {
+			m.differences[rowIndex] = 1
+			if in.hasStaleMark(id) {
 				added.staleRows.Add(uint32(rowIndex))
+			}
+			if in.isAboutToExpire(id) {
+				added.expiringRows.Add(uint32(rowIndex))
 			}
 		}
 	}
@@ -179,17 +186,17 @@ func (m *pathMatrix) findContenders(topology *topology, evaluator *pathEvaluator
 		view, cells := m.columns[columnIndex].view, m.getCells(columnIndex)
 		bounds := m.getScoreBounds(topology, view)
 		rowIndexes := m.filterColumn(&m.columns[columnIndex], cells, bounds.upper)
-		if view.classFlags.has(classHasOriginator | classHasSetPort) {
+		if view.classFlags.Has(pathclass.HasOriginator | pathclass.HasSetPort) {
 			m.prefetchDetails(view, cells, rowIndexes)
 		}
 		for _, rowIndex := range rowIndexes {
 			m.rows[rowIndex].hasPath = true
-			if class := evaluator.getExactClass(view, m.ids[rowIndex], cells[rowIndex]); topology.isPathReachable(view, class.port) {
+			if class := evaluator.getExactClass(view, m.ids[rowIndex], cells[rowIndex]); topology.isPathReachable(view, class.Port) {
 				m.contenders = append(m.contenders, contender{
-					class: class, maxScore: makeScore(class.preference, bounds.upper),
+					class: class, maxScore: makeScore(class.Preference, bounds.upper),
 					cell: cells[rowIndex], row: uint16(rowIndex), column: uint16(columnIndex),
 				})
-				m.raiseThreshold(rowIndex, bounds.getMinScore(class), class.port)
+				m.raiseThreshold(rowIndex, bounds.getMinScore(class), class.Port)
 			}
 		}
 	}
@@ -197,9 +204,9 @@ func (m *pathMatrix) findContenders(topology *topology, evaluator *pathEvaluator
 }
 
 func (m *pathMatrix) prefetchDetails(view *adjRIBInView, cells, rowIndexes []uint32) {
-	m.setIDs = resize(m.setIDs, len(rowIndexes))
+	m.setIDs = hotloop.Resize(m.setIDs, len(rowIndexes))
 	for index, rowIndex := range rowIndexes {
-		m.setIDs[index] = getSetID(cells[rowIndex])
+		m.setIDs[index] = pathclass.GetSetID(cells[rowIndex])
 	}
 	view.details.Prefetch(m.setIDs)
 }
@@ -215,17 +222,10 @@ func (m *pathMatrix) filterColumn(filtered *matrixColumn, cells []uint32, upperB
 	for _, rowIndex := range rowIndexes {
 		cell := cells[rowIndex]
 		passingRows[count] = rowIndex
-		count += countTrue(makeScore(classes[getClassIndex(cell)].preference, upperBound) >= thresholds[rowIndex]) & countTrue(cell != 0)
+		maxScore := makeScore(classes[pathclass.GetIndex(cell)].Preference, upperBound)
+		count += hotloop.CountTrue(maxScore >= thresholds[rowIndex]) & hotloop.CountTrue(cell != 0)
 	}
 	return passingRows[:count]
-}
-
-// countTrue compiles to one instruction.
-func countTrue(condition bool) int {
-	if condition {
-		return 1
-	}
-	return 0
 }
 
 func (m *pathMatrix) raiseThreshold(rowIndex uint32, minScore uint64, port route.PortID) {
@@ -242,13 +242,13 @@ func (m *pathMatrix) linkContenders(hasMultipath bool) {
 	count := 0
 	for _, path := range m.contenders {
 		m.contenders[count] = path
-		count += countTrue(path.maxScore >= m.thresholds[path.row])
+		count += hotloop.CountTrue(path.maxScore >= m.thresholds[path.row])
 	}
 	for index := range count {
 		path := &m.contenders[index]
 		row := &m.rows[path.row]
 		path.next, row.head = row.head, int32(index+1)
-		if path.class.flags.has(classHasForeignAS) && (hasMultipath || path.class.flags.has(classHasMED)) {
+		if path.class.Flags.Has(pathclass.HasForeignAS) && (hasMultipath || path.class.Flags.Has(pathclass.HasMED)) {
 			row.hasForeignTie = true
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"nsfr/internal/processor/rib/tablecopy"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -250,12 +251,13 @@ func decodeRecords(t failer, texts []string) (records [][]byte) {
 
 // frameRecords adds the lengths and checksums.
 func frameRecords(records [][]byte) (data []byte) {
+	const endRecordKind = 3
 	var checksum uint32
 	for _, record := range records {
 		framed := append(binary.LittleEndian.AppendUint32(slices.Clone(record[:2]), uint32(len(record)-2)), record[2:]...)
-		checksum = crc32.Update(checksum, castagnoliTable, framed)
+		checksum = crc32.Update(checksum, crc32.MakeTable(crc32.Castagnoli), framed)
 		data = binary.LittleEndian.AppendUint32(append(data, framed...), checksum)
-		if recordKind(record[0]) == recordEnd {
+		if record[0] == endRecordKind {
 			checksum = 0
 		}
 	}
@@ -299,7 +301,7 @@ func TestDamagedCopyIsRefused(t *testing.T) {
 	}
 	records := decodeRecords(t, smallCopy)
 	records[0][2]++
-	if err := loadDamagedCopy(t, frameRecords(records)); !errors.Is(err, ErrInvalidCopy) {
+	if err := loadDamagedCopy(t, frameRecords(records)); !errors.Is(err, tablecopy.ErrInvalid) {
 		t.Errorf("the error for an unknown version is %v, expected ErrInvalidCopy", err)
 	}
 }

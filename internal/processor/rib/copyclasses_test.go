@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/route"
 )
 
@@ -15,7 +16,7 @@ func (r *importRouter) countEvaluatedSets() (count int) {
 	in := r.neighbors[0].received[route.IPv4]
 	in.modify(func() {
 		for id := uint32(1); id < in.sets.GetIDLimit(); id++ {
-			count += countTrue(*in.sets.GetAnnotation(id) != 0)
+			count += hotloop.CountTrue(*in.sets.GetAnnotation(id) != 0)
 		}
 	})
 	return count

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"nsfr/internal/processor/rib/bestpath"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/processor/rib/paged"
 	"nsfr/internal/wire/route"
@@ -27,17 +29,11 @@ type installedCopy struct {
 }
 
 // CopyInstalled returns the installed entries as of sequence, the last one that
-// FIB.Program returned. It waits for FinishLoading and for one selection pass.
+// FIB.Program returned. It waits for FinishLoading and for the end of a promotion, but not for a running pass.
 // Each of batches overwrites the previous one. They refer to no prefix ID, so a caller that stalls delays no import.
 // The caller must iterate over batches exactly once, which frees their memory.
 func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]) {
-	// The state is incomplete while entries load, and until a promotion's first pass.
-	selected := make(chan struct{})
-	r.selector.addBarrier(func() { close(selected) })
-	select {
-	case <-selected:
-	case <-r.done:
-	}
+	r.waitForInstalledState()
 	var copies []installedCopy
 	for _, t := range r.tables {
 		copies = append(copies, newInstalledCopy(t))
@@ -48,13 +44,13 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 		for index := range copies {
 			copies[index].copyStates()
 		}
-		r.exporter.encoding.RLock() // It keeps the records until their fingerprints are read.
+		r.recordLock.RLock() // It keeps the records until their fingerprints are read.
 	})
 	if isOpen {
 		for index := range copies {
 			copies[index].readFingerprints()
 		}
-		r.exporter.encoding.RUnlock()
+		r.recordLock.RUnlock()
 	}
 	for index := range copies {
 		copies[index].readPrefixes()
@@ -68,6 +64,26 @@ func (r *RIB) CopyInstalled() (sequence uint64, batches iter.Seq[[]route.Change]
 			}
 		}
 		copies = nil
+	}
+}
+
+// waitForInstalledState returns when the states hold every installed entry, and a copy would not delay a takeover.
+// It adds no barrier otherwise, because repeated commits make a pass last for tens of seconds.
+func (r *RIB) waitForInstalledState() {
+	ended := make(chan struct{})
+	r.runBetweenBatches(func() {
+		switch s := &r.selector; {
+		case s.isLoading.Load():
+			s.addBarrier(func() { close(ended) })
+		case r.tables[route.IPv4].isPromoting:
+			ended = s.promotionEnded
+		default:
+			close(ended)
+		}
+	})
+	select {
+	case <-ended:
+	case <-r.done:
 	}
 }
 
@@ -96,19 +112,30 @@ func allocatePrefaulted[Element any](capacity int) (elements []Element, unmap fu
 // copyStates needs the selection lock.
 func (c *installedCopy) copyStates() {
 	t := c.table
-	c.unpin, c.states = t.index.Pin(), resize(c.states, int(t.index.GetIDLimit()))
+	c.unpin, c.states = t.index.Pin(), hotloop.Resize(c.states, int(t.index.GetIDLimit()))
+	c.fingerprints = hotloop.Resize(c.fingerprints, len(c.states))
 	t.rib.runInParallel((len(c.states)+flushSize-1)/flushSize, func(index int) {
-		start := index * flushSize
-		t.states.CopyTo(c.states[start:min(start+flushSize, len(c.states))], uint32(start))
+		start, end := index*flushSize, min((index+1)*flushSize, len(c.states))
+		t.states.CopyTo(c.states[start:end], uint32(start))
+		for id := start; id < min(end, t.inheritedEntries.Len()); id++ {
+			// A postponed prefix has no record, and a transfer waits for it. None waits for a frozen one, which must stay unknown.
+			if c.states[id].flags.has(flagInherited) && t.export.IsEntryPostponed(uint32(id)) {
+				c.fingerprints[id] = t.inheritedEntries.At(uint32(id)).Fingerprint
+			}
+		}
 	})
 }
 
 func (c *installedCopy) readFingerprints() {
-	records := c.table.getRecords()
+	records := c.table.GetRecords()
+	id := 0
 	for window := range slices.Chunk(c.states, 64) {
 		prefetchRecords(&records, window)
 		for index := range window {
-			c.fingerprints = append(c.fingerprints, getFingerprint(&records, window[index].attributeID))
+			if attributeID := window[index].attributeID; attributeID != 0 {
+				c.fingerprints[id] = bestpath.GetFingerprint(&records, attributeID)
+			}
+			id++
 		}
 	}
 }
@@ -144,7 +171,7 @@ func (c *installedCopy) yieldBatches(yield func([]route.Change) bool) bool {
 				batch = append(batch, route.Change{Prefix: c.prefixes[id], Entry: entry, Fingerprint: c.fingerprints[id]})
 			}
 		}
-		c.table.rib.nextHops.translateToStream(batch, nil)
+		c.table.rib.nextHops.TranslateToStream(batch, nil)
 		if len(batch) > 0 && !yield(batch) {
 			return false
 		}

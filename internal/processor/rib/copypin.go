@@ -12,8 +12,8 @@ type prefixPin struct {
 	isReleased atomic.Bool
 }
 
-// runIfHeld is called inside runShared.
-func (p *prefixPin) runIfHeld(action func()) error {
+// runIfPinned is called inside runShared.
+func (p *prefixPin) runIfPinned(action func()) error {
 	if p.isReleased.Load() {
 		return errPinRevoked
 	}
@@ -32,7 +32,7 @@ func (s *prefixPinSet) addPin(r *RIB) *prefixPin {
 
 // releasePin is idempotent.
 func (s *prefixPinSet) releasePin(pin *prefixPin) {
-	if _, isHeld := s.pins.LoadAndDelete(pin); isHeld {
+	if _, isPinned := s.pins.LoadAndDelete(pin); isPinned {
 		pin.isReleased.Store(true)
 		pin.unpin()
 	}
@@ -42,5 +42,21 @@ func (s *prefixPinSet) releasePin(pin *prefixPin) {
 func (s *prefixPinSet) revokePins() {
 	for pin := range s.pins.Range {
 		s.releasePin(pin.(*prefixPin))
+	}
+}
+
+// pinPrefixes makes every prefix ID keep its prefix until unpin is called.
+func (r *RIB) pinPrefixes() (unpin func()) {
+	var unpins []func()
+	r.runShared(func() {
+		for _, t := range r.tables {
+			unpins = append(unpins, t.index.Pin())
+		}
+	})
+	return func() {
+		for _, unpinTable := range unpins {
+			unpinTable()
+		}
+		r.selector.wake.Notify()
 	}
 }

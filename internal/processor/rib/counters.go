@@ -1,8 +1,6 @@
 package rib
 
-import (
-	"nsfr/internal/wire/route"
-)
+import "nsfr/internal/wire/route"
 
 // TableCounters describe the Loc-RIB of one family.
 type TableCounters struct {
@@ -52,7 +50,7 @@ func (r *RIB) GetTableBytes() int {
 func (n *Neighbor) GetCounters() NeighborCounters {
 	counters := NeighborCounters{
 		UpdatesReceived:  n.receivedUpdateCount.Load(),
-		UpdatesSent:      n.sentUpdateCount.Load(),
+		UpdatesSent:      n.output.GetUpdateCount(),
 		RouteChanges:     n.routeChangeCount.Load(),
 		MalformedUpdates: n.malformedUpdateCount.Load(),
 	}
@@ -66,9 +64,7 @@ func (n *Neighbor) GetCounters() NeighborCounters {
 		counts := &in.publishedCounts
 		routes.Received, routes.Accepted, routes.Stale = int(counts.received.Load()), int(counts.accepted.Load()), int(counts.stale.Load())
 		routes.Unresolved = in.table.publishedCounts.Load().getUnresolvedCounts(n.source).total
-		if out := n.sent[family].Load(); out != nil {
-			routes.Advertised = int(out.advertisedCount.Load())
-		}
+		routes.Advertised = n.output.GetAdvertisedCount(route.Family(family))
 	}
 	return counters
 }
@@ -76,6 +72,6 @@ func (n *Neighbor) GetCounters() NeighborCounters {
 // HasPendingChanges reports whether a change awaits selection, the cards or the
 // next publication, or is being encoded. It tests the stages in that order.
 func (r *RIB) HasPendingChanges() bool {
-	return r.hasOutdatedPrefixes() || r.tables[route.IPv4].awaitsSelection() || r.tables[route.IPv6].awaitsSelection() ||
-		r.selector.isRunning.Load() || len(r.publisher.getQueue()) > 0 || r.exporter.encodingCount.Load() > 0
+	return r.hasOutdatedPrefixes() || r.tables[route.IPv4].hasDirty.Load() || r.tables[route.IPv6].hasDirty.Load() ||
+		r.selector.isRunning.Load() || len(r.publisher.getQueue()) > 0 || r.exporter.IsEncoding()
 }

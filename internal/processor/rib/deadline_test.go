@@ -3,14 +3,13 @@ package rib
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"nsfr/internal/config"
 	"nsfr/internal/testutil"
 	"nsfr/internal/wire/route"
 )
 
-// The routes fit one batch, but the slow engine needs many times maxEncodeTime for them.
+// The routes fit one batch, but the slow engine needs many times the time limit of a batch for them.
 func TestExpensiveExportPolicyEndsBatchEarly(t *testing.T) {
 	const routeCount = 1000
 	terms := make([]config.Term, 1000)
@@ -29,23 +28,5 @@ func TestExpensiveExportPolicyEndsBatchEarly(t *testing.T) {
 	assertEqual(t, "error of WaitSelected", r.WaitSelected(t.Context()), nil)
 	session := startSession(r.streams[1], newReceiver(r.streams[1].parameters))
 	defer session.close()
-	testutil.WaitUntil(t, "a second batch has begun", func() bool { return r.exporter.batchCount.Load() > 1 })
-}
-
-func TestWorkDeadlineCountsOnlyCPUTime(t *testing.T) {
-	deadline := workDeadline{timeout: 20 * time.Millisecond}
-	defer deadline.stop()
-	for step := range 4 * stepsPerReading {
-		if step%stepsPerReading == 0 {
-			time.Sleep(deadline.timeout)
-		}
-		if deadline.hasPassed() {
-			t.Fatalf("the deadline has passed at step %d, without any work", step)
-		}
-	}
-	for start := getThreadCPUTime(); !deadline.hasPassed(); {
-		if used := getThreadCPUTime() - start; used > time.Minute {
-			t.Fatalf("the deadline has not passed after %v of CPU time, expected %v", used, deadline.timeout)
-		}
-	}
+	testutil.WaitUntil(t, "a second batch has begun", func() bool { return r.exporter.GetBatchCount() > 1 })
 }

@@ -3,11 +3,12 @@ package rib
 import (
 	"slices"
 
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/wire/route"
 )
 
 // A neighbor with default_originate is sent a default route for whatever record the default prefix has. While any
-// neighbor has that setting, the prefix always has a record. If no route provides one, it is of kindPlaceholder, which
+// neighbor has that setting, the prefix always has a record. If no route provides one, it is of bestpath.KindPlaceholder, which
 // no other neighbor is sent, and its FIB entry has no port, so that packets find no route.
 // Takeovers and commits thus treat it like any other route.
 
@@ -34,8 +35,8 @@ func (w *worker) installLocalRoute(item *selectionItem, port route.PortID, isOri
 	state := &item.state
 	state.entry, state.attributeID = route.Entry{Source: route.LocalSource, Port: port}, 0
 	if isOriginated {
-		w.loader.requestLocalRecord(item, kindLocal)
+		w.loader.requestLocalRecord(item, bestpath.KindLocal)
 	} else if state.flags.has(flagNeedsRecord) {
-		w.loader.requestLocalRecord(item, kindPlaceholder)
+		w.loader.requestLocalRecord(item, bestpath.KindPlaceholder)
 	}
 }

@@ -3,7 +3,6 @@ package rib
 import (
 	"context"
 
-	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
 
@@ -36,13 +35,13 @@ func (r *RIB) Demote() {
 	})
 	_ = r.WaitSelected(context.Background()) // It fails only if the RIB has closed.
 	for _, table := range r.tables {
-		table.export.forgetTakeover()
+		table.export.ForgetTakeover()
 	}
 }
 
 // demote needs the selection lock.
 func (t *table) demote() {
-	t.export.setEarlierPolicies(nil)
+	t.export.SetEarlierPolicies(nil)
 	t.hasChangedImport.Store(nil)
 	t.mirror = newMirror(t)
 	t.mirror.uncompared.AddAllBelow(t.index.GetIDLimit())
@@ -53,10 +52,4 @@ func (t *table) demote() {
 		in.stopAwaiting()
 		in.modify(func() { in.hasExpiredMarks = false })
 	}
-}
-
-func (e *exportTable) forgetTakeover() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.inherited, e.unknown, e.hold = bitset.Set{}, bitset.Set{}, withdrawalHold{requestCount: e.hold.requestCount + 1}
 }

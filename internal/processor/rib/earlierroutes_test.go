@@ -7,6 +7,7 @@ import (
 
 	"nsfr/internal/chassis/withdrawallog"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -53,7 +54,7 @@ func TestRepeatedWithdrawalsFollowNewOnesAndShareTheOutput(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		const tableSize, repeatCount = 20_000, 200_000
 		waitUntilIdle()
-		r.exporter.limits.maxWriteSize = defaultExportLimits.minWriteSize
+		r.exporter.Limits.MaxWriteSize = export.DefaultLimits.MinWriteSize
 		prefixes := makePrefixes(0, tableSize)
 		r.announce(0, prefixes...)
 		receiver, countAtLastRoute := r.restartBlocked(2), 0
@@ -141,11 +142,11 @@ func TestExportCommitAfterTakeoverWithdrawsRejectedRoutes(t *testing.T) {
 	})
 }
 
-func TestMissedRejectionsAndRepairsOvertakeTheTransfer(t *testing.T) {
+func TestMissedRejectionsAndRepairsPreemptTheTransfer(t *testing.T) {
 	for name, isTakeover := range map[string]bool{"restart of the neighbor": false, "takeover": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithRouter(t, func(t *testing.T, r *testRouter) {
-				prefixes := makePrefixes(0, defaultExportLimits.batchSize+100)
+				prefixes := makePrefixes(0, export.DefaultLimits.BatchSize+100)
 				last := prefixes[len(prefixes)-3:]
 				r.announce(1, prefixes...)
 				r.announce(0, last[0])

@@ -21,7 +21,7 @@ func TestEndOfRIBFollowsPostponedRepairs(t *testing.T) {
 		waitUntilIdle()
 		receiver.onAnnouncement = func(route.Prefix) { receiver.setBlocked(receiver.announcementCount >= 3000) }
 		receiver.setBlocked(false)
-		waitUntilIdle() // The transfer gets its share after maxPrecedenceTime.
+		waitUntilIdle() // The transfer gets its share after MaxPrecedenceTime.
 		receiver.onAnnouncement = func(route.Prefix) { receiver.setBlocked(receiver.announcementCount >= 15_000) }
 		receiver.setBlocked(false)
 		waitUntilIdle()

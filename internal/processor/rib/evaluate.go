@@ -9,7 +9,12 @@ import (
 	"net/netip"
 
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/bestpath"
+	"nsfr/internal/processor/rib/decision"
 	"nsfr/internal/processor/rib/intern"
+	"nsfr/internal/processor/rib/nexthopid"
+	"nsfr/internal/processor/rib/pathclass"
+	"nsfr/internal/processor/rib/policycache"
 	"nsfr/internal/processor/rib/setcodec"
 	"nsfr/internal/processor/rpki"
 	"nsfr/internal/wire/bgp"
@@ -17,11 +22,12 @@ import (
 )
 
 const (
-	defaultLocalPreference = 100
 	// maxAcceptedSetSize leaves policy 4 KiB below the limit of an attribute's length field.
 	maxAcceptedSetSize = 60 << 10
 	// maxEditedSetSize leaves room for the header of a Loc-RIB record and the attributes that policy may create.
 	maxEditedSetSize = intern.MaxLength - 128
+	// This does not compile if policy.GetSelectionFingerprint could ignore a rejection for ReasonAttributeSize.
+	_ = uint(maxEditedSetSize - maxAcceptedSetSize - policy.MaxIgnoredAddedSize)
 )
 
 // errMixedEncoding reports an attribute block of IPv4 routes that also carries
@@ -37,8 +43,8 @@ type importRules struct {
 	family     route.Family
 	local      identity
 	neighborAS uint32
-	policy     boundPolicy
-	// recordsDigest is policy.getRecordsDigest.
+	policy     policycache.Bound
+	// recordsDigest is policy.GetRecordsDigest.
 	recordsDigest rpki.Digest
 	// codec is the same in all rules of one Adj-RIB-In.
 	codec setcodec.Codec
@@ -51,7 +57,7 @@ type importRules struct {
 	// subnets and basePort are those of port.
 	subnets  [route.FamilyCount]netip.Prefix
 	basePort route.PortID
-	nextHops *nextHopTable
+	nextHops *nexthopid.Table
 	// portsByPeer resolves third-party next hops (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1).
 	portsByPeer map[netip.Addr]route.PortID
 	// igp is nil unless isLoopback is set.
@@ -66,7 +72,7 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 		local:       topology.settings.getIdentity(),
 		neighborAS:  config.AS,
 		codec:       codec,
-		policy:      t.bindPolicy(config.Import),
+		policy:      t.policies.Bind(config.Import),
 		port:        config.Port,
 		isDrained:   config.DrainsImport,
 		peer:        topology.getPort(config.Port).Peers[t.family],
@@ -75,7 +81,7 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 		nextHops:    topology.nextHops,
 		portsByPeer: topology.portsByPeer,
 	}
-	rules.recordsDigest = rules.policy.getRecordsDigest()
+	rules.recordsDigest = rules.policy.GetRecordsDigest()
 	if config.IsLoopback {
 		rules.isLoopback, rules.igp = true, topology.igp
 	}
@@ -122,10 +128,17 @@ func (r *importRules) getKey() rulesKey {
 	return rulesKey{r.local, r.policy.GetFingerprint(), r.recordsDigest, r.enforcesFirstAS, r.enforcesLink, r.port, addresses}
 }
 
-// equals reports whether the rules give each path the same class. Other ports
+// getClassKey returns the part of getKey on which the class of a path depends.
+func (r *importRules) getClassKey() rulesKey {
+	key := r.getKey()
+	key.policy = r.policy.GetSelectionFingerprint()
+	return key
+}
+
+// classifiesLike reports whether the rules give each path the same class. Other ports
 // matter only if a path has a third-party next hop.
-func (r *importRules) equals(other *importRules, hasThirdPartyNextHop bool) bool {
-	return r.getKey() == other.getKey() && (!hasThirdPartyNextHop || maps.Equal(r.portsByPeer, other.portsByPeer)) &&
+func (r *importRules) classifiesLike(other *importRules, hasThirdPartyNextHop bool) bool {
+	return r.getClassKey() == other.getClassKey() && (!hasThirdPartyNextHop || maps.Equal(r.portsByPeer, other.portsByPeer)) &&
 		r.igp.resolvesLike(other.igp, hasThirdPartyNextHop)
 }
 
@@ -139,7 +152,8 @@ func (r *importRules) findPort(nextHop []byte) (port route.PortID, isThirdParty 
 	if isHostRoute {
 		return recursive, false
 	}
-	if port = cmp.Or(r.portsByPeer[address], recursive); port != route.NoPort {
+	port = cmp.Or(r.portsByPeer[address], recursive)
+	if port != route.NoPort {
 		return port, true
 	}
 	return r.findAttachedHost(address), true
@@ -169,10 +183,6 @@ func appendAttributeSet(buffer []byte, routes *bgp.Routes, attributes *bgp.Attri
 	return attributes.Append(buffer, true)
 }
 
-func getAddressSize(family route.Family) int {
-	return int(family.MaxLength() / 8)
-}
-
 // pathEvaluator applies importRules to stored attribute sets. It is not safe
 // for concurrent use.
 type pathEvaluator struct {
@@ -197,11 +207,11 @@ func (e *pathEvaluator) expandSet(rules *importRules, compact []byte) []byte {
 }
 
 // evaluate validates the plain set and returns the class of a path that has it. listMask
-// comes from rules.policy.getListMask and rules.getStateMask. A set that an Adj-RIB-In refers to never
+// comes from rules.policy.GetListMask and rules.getStateMask. A set that an Adj-RIB-In refers to never
 // gives an error.
-func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64) (pathClass, error) {
+func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64) (pathclass.Class, error) {
 	if err := e.parse(rules, set); err != nil {
-		return pathClass{}, err
+		return pathclass.Class{}, err
 	}
 	attributes, receivedNextHop := &e.attributes, e.attributes.NextHop
 	e.hasThirdPartyNextHop = false
@@ -221,13 +231,13 @@ func (e *pathEvaluator) evaluate(rules *importRules, set []byte, listMask uint64
 		rules.applyGracefulShutdown(attributes)
 		return e.resolveNextHop(rules, receivedNextHop), nil
 	}
-	return pathClass{}, nil
+	return pathclass.Class{}, nil
 }
 
 // resolveNextHop returns the class of a path that the import policy has accepted.
-func (e *pathEvaluator) resolveNextHop(rules *importRules, receivedNextHop []byte) pathClass {
+func (e *pathEvaluator) resolveNextHop(rules *importRules, receivedNextHop []byte) pathclass.Class {
 	if changed := e.policy.GetNextHop(rules.family); changed != nil && changed.IsDiscard {
-		return newPathClass(&e.attributes, route.DiscardPort, rules.neighborAS)
+		return decision.Classify(&e.attributes, route.DiscardPort, rules.neighborAS)
 	} else if changed != nil && !changed.IsSelf {
 		e.attributes.NextHop = changed.Addresses[rules.family]
 	}
@@ -241,13 +251,13 @@ func (e *pathEvaluator) resolveNextHop(rules *importRules, receivedNextHop []byt
 	case isSetPort && rules.enforcesLink && !port.IsDynamic() && !rules.isInSubnet(nextHop):
 		e.rejection = ReasonOffLink
 	default:
-		class := newPathClass(&e.attributes, port, rules.neighborAS)
+		class := decision.Classify(&e.attributes, port, rules.neighborAS)
 		if isSetPort {
-			class.flags |= classHasSetPort
+			class.Flags |= pathclass.HasSetPort
 		}
 		return class
 	}
-	return pathClass{}
+	return pathclass.Class{}
 }
 
 func (e *pathEvaluator) parse(rules *importRules, set []byte) error {
@@ -257,7 +267,7 @@ func (e *pathEvaluator) parse(rules *importRules, set []byte) error {
 	if rules.family == route.IPv4 {
 		err = e.parser.ParseAttributes(set, true, attributes)
 	} else {
-		size := min(getAddressSize(route.IPv6), len(set))
+		size := min(bestpath.GetAddressSize(route.IPv6), len(set))
 		if err = e.parser.ParseAttributes(set[size:], false, attributes); err == nil && !attributes.Present.Has(bgp.AttributeASPath) {
 			err = errIncompleteSet
 		}
@@ -267,19 +277,19 @@ func (e *pathEvaluator) parse(rules *importRules, set []byte) error {
 		return errMixedEncoding
 	}
 	if !attributes.Present.Has(bgp.AttributeLocalPreference) {
-		attributes.SetLocalPreference(defaultLocalPreference)
+		attributes.SetLocalPreference(bestpath.DefaultLocalPreference)
 	}
 	return err
 }
 
 // evaluateCell evaluates a stored path.
-func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathClass {
-	set := e.expandSet(view.rules, view.sets.Get(getSetID(cell)))
-	class, _ := e.evaluate(view.rules, set, view.rules.policy.getListMask(id)|view.rules.getStateMask(id, set))
-	if getClassIndex(cell) == rejectedClassIndex && view.neighbor.rib.tables[view.rules.family].index.GetPrefix(id).IsMartian() {
-		class, e.rejection = pathClass{}, ReasonMartian
+func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathclass.Class {
+	set := e.expandSet(view.rules, view.sets.Get(pathclass.GetSetID(cell)))
+	class, _ := e.evaluate(view.rules, set, view.rules.policy.GetListMask(id)|view.rules.getStateMask(id, set))
+	if pathclass.GetIndex(cell) == pathclass.RejectedIndex && view.neighbor.rib.tables[view.rules.family].index.GetPrefix(id).IsMartian() {
+		class, e.rejection = pathclass.Class{}, ReasonMartian
 	}
-	if class.preference != 0 {
+	if class.Preference != 0 {
 		e.editCommunities(view.rules)
 	}
 	return class
@@ -289,14 +299,21 @@ func (e *pathEvaluator) evaluateCell(view *adjRIBInView, id, cell uint32) pathCl
 func (e *pathEvaluator) editCommunities(rules *importRules) {
 	e.policy.EditCommunities(&e.attributes)
 	if rules.isDrained {
-		e.communities = addGracefulShutdown(e.communities, &e.attributes)
+		e.communities = bestpath.AddGracefulShutdown(e.communities, &e.attributes)
 	}
 }
 
 // getExactClass returns the class of a stored path, also if that overflowed the class table.
-func (e *pathEvaluator) getExactClass(view *adjRIBInView, id, cell uint32) pathClass {
-	if getClassIndex(cell) != overflowClassIndex {
+func (e *pathEvaluator) getExactClass(view *adjRIBInView, id, cell uint32) pathclass.Class {
+	if pathclass.GetIndex(cell) != pathclass.OverflowIndex {
 		return view.getClass(cell)
 	}
 	return e.evaluateCell(view, id, cell)
+}
+
+// applyGracefulShutdown follows the import policy. An internal neighbor has set the local preference itself.
+func (r *importRules) applyGracefulShutdown(attributes *bgp.Attributes) {
+	if r.isDrained || bestpath.HasGracefulShutdown(attributes.Communities) && !r.isInternal() {
+		attributes.SetLocalPreference(0)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"nsfr/internal/processor/rib/nexthopid"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -187,7 +188,7 @@ func TestAttachedNextHopsAreLimitedAndFreed(t *testing.T) {
 			t.Fatalf("one next hop too many gives %v, expected the limit", err)
 		}
 		e.sessions[1].neighbor.Flush(route.IPv4)
-		time.Sleep(3 * collectionInterval)
+		time.Sleep(3 * nexthopid.CollectionInterval)
 		assertEqual(t, "definitions without routes", len(e.fib.listNextHops()), 0)
 	})
 }
@@ -286,7 +287,7 @@ func TestSuccessorWithOtherLocalIDsChangesNoEntry(t *testing.T) {
 			active := newExchange(t, fib, 4, Options{})
 			active.announceTable([]int{0, 1, 2})
 			active.assertEntry("before the takeover", makePrefix(route.IPv4, 0), "20 {20 3 30}")
-			time.Sleep(3 * collectionInterval) // Selection may have needed other sets in between.
+			time.Sleep(3 * nexthopid.CollectionInterval) // Selection may have needed other sets in between.
 			successor := newExchange(t, fib, 4, Options{Standby: isStandby, Recovering: !isStandby})
 			successor.announce(1, 99, []uint32{7}, makePrefix(route.IPv4, 2))
 			sequence, batches := active.CopyInstalled()
@@ -298,7 +299,7 @@ func TestSuccessorWithOtherLocalIDsChangesNoEntry(t *testing.T) {
 				for changes := range batches {
 					assertEqual(t, "error of the mirror", successor.MirrorInstalled(0, changes), nil)
 				}
-				time.Sleep(3 * collectionInterval)
+				time.Sleep(3 * nexthopid.CollectionInterval)
 				successor.announceTable([]int{2, 1, 0})
 				assertEqual(t, "error of the selection", successor.WaitSelected(context.Background()), nil)
 				successor.Promote(Promotion{FIB: fib, Sequence: sequence})
@@ -307,13 +308,13 @@ func TestSuccessorWithOtherLocalIDsChangesNoEntry(t *testing.T) {
 				assertEqual(t, "changes", fib.changeCount, 0)
 			} else {
 				successor.announce(1, 22, []uint32{7}, makePrefix(route.IPv4, 2))
-				time.Sleep(3 * collectionInterval)
+				time.Sleep(3 * nexthopid.CollectionInterval)
 				assertEqual(t, "error of the load", successor.LoadInstalled(fib.readBack()), nil)
 				successor.FinishLoading()
 				successor.announceTable([]int{2, 1, 0})
 				successor.SelectAll(route.IPv4)
 			}
-			time.Sleep(3 * collectionInterval)
+			time.Sleep(3 * nexthopid.CollectionInterval)
 			for _, batch := range fib.getBatches()[sequence:] {
 				for _, change := range batch {
 					assertEqual(t, "next hops", [2]route.PortID{change.Entry.Port, change.Entry.Backup},

@@ -3,6 +3,7 @@ package rib
 import (
 	"testing"
 
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
 )
 
@@ -101,7 +102,7 @@ func TestLateSessionGetsRepairsBeforeTheTable(t *testing.T) {
 
 func TestExpiryInterruptsBatchOfOtherFamily(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		prefixes := makePrefixes(0, defaultExportLimits.batchSize)
+		prefixes := makePrefixes(0, export.DefaultLimits.BatchSize)
 		r.announce(0, makePrefix(route.IPv6, 0))
 		r.announce(1, prefixes...)
 		r.switchOver()

@@ -1,20 +1,8 @@
 package rib
 
 import (
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
-)
-
-// The reasons for which a neighbor is not sent a route, besides ReasonLeak.
-const (
-	ReasonNoSession        Reason = "no established session carries the family"
-	ReasonNoBestPath       Reason = "no path is selected"
-	ReasonNotOriginated    Reason = "the local route is not originated"
-	ReasonWellKnown        Reason = "no-export, no-export-subconfed or no-advertise community"
-	ReasonNotReflected     Reason = "learned over iBGP, and neither neighbor is a route reflector client"
-	ReasonExportPolicy     Reason = "rejected by export policy"
-	ReasonNoLocalNextHop   Reason = "the port has no address in the family"
-	ReasonSource           Reason = "the best path is from this neighbor"
-	ReasonNotYetAdvertised Reason = "the route fits no UPDATE of the session, or has just changed"
 )
 
 // ExplainExport returns the path of prefix that WalkAdvertised would yield, with the terms of the export policy that it
@@ -24,13 +12,13 @@ func (n *Neighbor) ExplainExport(prefix route.Prefix) Path {
 	n.mutex.Lock()
 	config := n.config
 	n.mutex.Unlock()
-	n.rib.exporter.encoding.RLock()
-	defer n.rib.exporter.encoding.RUnlock()
+	n.rib.recordLock.RLock()
+	defer n.rib.recordLock.RUnlock()
 	describe := func(t *table, id uint32) Route { return Route{Paths: []Path{n.evaluateExport(t, id, &config)}} }
 	found, isFound := n.rib.lookup(prefix, describe)
 	switch {
 	case !isFound:
-		return Path{Reason: ReasonNoBestPath}
+		return Path{Reason: export.ReasonNoBestPath}
 	case isAdvertised:
 		advertised.Paths[0].Terms = found.Paths[0].Terms
 		return advertised.Paths[0]
@@ -39,32 +27,12 @@ func (n *Neighbor) ExplainExport(prefix route.Prefix) Path {
 	}
 }
 
-// evaluateExport uses the neighbor's own policy, because that of its group may have other names. The
-// Reason of the result applies only if the neighbor gets no route.
+// evaluateExport returns a path whose Reason applies only if the neighbor gets no route.
 func (n *Neighbor) evaluateExport(t *table, id uint32, config *NeighborConfig) Path {
-	path, out := Path{Source: t.copyState(id).entry.Source}, n.sent[t.family].Load()
-	if out == nil {
-		path.Reason = ReasonNoSession
-		return path
+	path := Path{Source: t.copyState(id).entry.Source}
+	path.Reason, path.Terms = n.output.Explain(t.family, id, n.rib.newExportConfig(config))
+	if path.Reason == export.ReasonNoBestPath && path.Source == route.LocalSource {
+		path.Reason = export.ReasonNotOriginated
 	}
-	attributeID, _, _, _ := out.findSentRoute(id)
-	if attributeID == 0 {
-		path.Reason = ReasonNoBestPath
-		if path.Source == route.LocalSource {
-			path.Reason = ReasonNotOriginated
-		}
-		return path
-	}
-	exporter := routeExporter{rules: out.newExportRules(config, t.rib.topology.Load().settings.getIdentity())}
-	records := t.getRecords()
-	switch exporter.exportRecord(t.family, records.Get(attributeID), exporter.rules.policy.getListMask(id)).source {
-	case route.NoSource:
-		path.Reason = exporter.rejection
-	case n.source:
-		path.Reason = ReasonSource
-	default:
-		path.Reason = ReasonNotYetAdvertised
-	}
-	path.Terms = exporter.policy.ListMatchedTerms()
 	return path
 }

@@ -3,491 +3,134 @@ package rib
 import (
 	"context"
 	"io"
-	"sync"
-	"sync/atomic"
-	"time"
+	"iter"
+	"slices"
 
-	"nsfr/internal/platform/failpoint"
-	"nsfr/internal/platform/stack"
-	"nsfr/internal/platform/workload"
-	"nsfr/internal/processor/rib/bitset"
-	"nsfr/internal/wire/bgp"
+	"nsfr/internal/chassis/withdrawallog"
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
 )
 
-// exportLimits are the sizes of the export's queues and batches. Tests reduce them.
-type exportLimits struct {
-	// batchSize is the number of prefixes above which a dirtySet is split, and
-	// smallBatchSize the number up to which the publisher encodes it.
-	batchSize, smallBatchSize int
-	// maxBatchBytes limits the UPDATEs of a batch. Its other prefixes become dirty again.
-	maxBatchBytes int
-	// maxPrecedenceTime limits the strict precedence of one kind of change over another.
-	// It is the time within which an expired route must be withdrawn.
-	maxPrecedenceTime time.Duration
-	// A member may fall behind by about two encoded tables, in bytes. Its queue then
-	// becomes bits in its backlog, so a slow reader costs bounded memory and delays nobody.
-	minLagSize, lagSizePerPrefix int
-	// Nothing overtakes or cancels the bytes of a Write, so their number follows the
-	// reader: it halves after a Write that took maxWriteTime, and doubles after a faster one that was full.
-	minWriteSize, maxWriteSize int
+// This file connects the RIB to package export.
+
+type (
+	// Watermark tells a successor what one connection has been sent in one family.
+	Watermark = export.Watermark
+	// PendingPrefixes is the part of an Adj-RIB-Out that a standby cannot derive.
+	PendingPrefixes = export.PendingPrefixes
+)
+
+// exportHost implements export.Host.
+type exportHost struct{ *RIB }
+
+func (h exportHost) GetCoreCount() int               { return h.coreCount }
+func (h exportHost) IsLoading() bool                 { return h.selector.isLoading.Load() }
+func (h exportHost) TracksSequences() bool           { return h.publisher.tracksSequences.Load() }
+func (h exportHost) ExpectsPromotion() bool          { return h.expectsPromotion() }
+func (h exportHost) CallWhenPublished(action func()) { h.callWhenPublished(action) }
+
+// HasEntry implements export.LocRIB.
+func (t *table) HasEntry(id uint32) bool { return t.copyState(id).entry.Source != route.NoSource }
+
+// GetTopology implements export.LocRIB.
+func (t *table) GetTopology() export.Topology { return t.rib.topology.Load() }
+
+// ExpediteSelection keeps the outdated prefixes ids from waiting for the reselector.
+func (t *table) ExpediteSelection(ids iter.Seq[uint32]) {
+	for id := range ids {
+		t.markDirty(id)
+	}
+	t.rib.selector.wake.Notify()
 }
 
-var defaultExportLimits = exportLimits{
-	batchSize: 1 << 16, smallBatchSize: 8192,
-	maxBatchBytes: 8 << 20, maxPrecedenceTime: 2 * time.Second,
-	minLagSize: 256 << 10, lagSizePerPrefix: 64,
-	minWriteSize: 8 << 10, maxWriteSize: 128 << 10,
+// ExpediteUrgentSelection also lets ids preempt a long pass.
+func (t *table) ExpediteUrgentSelection(ids iter.Seq[uint32]) {
+	if list := slices.Collect(ids); len(list) > 0 {
+		t.ExpediteSelection(ids)
+		t.urgent.Add(route.NoSource, list)
+	}
 }
 
-const maxWriteTime = 50 * time.Millisecond
-
-// exporter is the state that the exports of all streams and families share. Each
-// table's exportTable has the rest.
-type exporter struct {
-	limits exportLimits
-	// batchCount counts the batches, and encodedPrefixCount the prefixes of those that needed an encoder.
-	batchCount, encodedPrefixCount atomic.Uint64
-	// encodingCount is the number of running calls of encodeNextBatch.
-	encodingCount atomic.Int64
-	// recordingDeadline is nil unless a promotion waits for recordExports.
-	recordingDeadline atomic.Pointer[time.Time]
-	// encodeSlots and each of chunkSlots, which are never closed, have the capacity RIB.coreCount.
-	// Streams wait for the latter instead of in the Go scheduler's queue, where
-	// import, selection and the API would be behind all of them.
-	encodeSlots encodeSlots
-	chunkSlots  [priorityCount]chan struct{}
-	// encoding is held shared by encoders, and exclusively to free Loc-RIB attributes.
-	encoding sync.RWMutex
+func (r *RIB) newExportConfig(config *NeighborConfig) *export.Config {
+	local := r.topology.Load().settings.getIdentity()
+	return &export.Config{
+		LocalAS: local.as, RouterID: local.routerID, ClusterID: local.clusterID,
+		AS: config.AS, Policy: config.Export, LocalNextHops: config.LocalNextHops,
+		ReflectorClient: config.ReflectorClient, NextHopSelf: config.NextHopSelf, IsLoopback: config.IsLoopback,
+		IsDrained: config.DrainsExport,
+	}
 }
 
-// exportBuffer is the memory that a streamExporter holds only from a chunk until its write. The streams that
-// wait for a lock thus hold none, and a few buffers serve all of them.
-type exportBuffer struct {
-	data, nlri   []byte
-	withdrawnIDs []uint32
-	// isPrefaulted is set once a standby has touched the pages of data.
-	isPrefaulted bool
+func (r *RIB) iterateOutputs(yield func(*export.Neighbor) bool) {
+	r.topology.Load().iterateNeighbors(func(n *Neighbor) bool { return yield(n.output) })
 }
 
-var exportBufferPool = sync.Pool{New: func() any {
-	// The last message of a chunk may exceed its size, and a chunk may follow half a write.
-	return &exportBuffer{data: make([]byte, 0, 2*defaultExportLimits.maxWriteSize)}
-}}
-
-// streamExporter is the state of one call of Export.
-type streamExporter struct {
-	// exportBuffer is a copy of pooledBuffer, unless that is nil.
-	exportBuffer
-	pooledBuffer *exportBuffer
-	stream       *Stream
-	// writer is nil on a standby, which only records what would be sent.
-	writer    io.Writer
-	writeSize int
-	// writeSizeLimiter may be nil.
-	writeSizeLimiter WriteSizeLimiter
-	// flushTime is when data was last empty after a flush or an idle period.
-	flushTime time.Time
-	// updateCount is the number of messages in data.
-	updateCount    uint64
-	encodeRequests [route.FamilyCount]encodeRequest
-	// outputSize counts the flushed bytes. Each of rotationOffsets is where adjRIBOut.written has last rotated.
-	outputSize      uint64
-	rotationOffsets [route.FamilyCount]uint64
-
-	// watermarkWriter may be nil. watermarks is valid once hasWatermarks is set.
-	watermarkWriter WatermarkWriter
-	watermarks      [route.FamilyCount]Watermark
-	hasWatermarks   bool
+// HasUrgentChanges reports whether the neighbor's stream has yet to write the
+// withdrawal or replacement of a route that no longer exists.
+func (n *Neighbor) HasUrgentChanges() bool {
+	return n.output.HasUrgentChanges()
 }
 
-// WriteSizeLimiter is an optional interface of the writer of Stream.Export. A paced writer needs it,
-// because the duration of one Write does not show its rate.
-type WriteSizeLimiter interface {
-	// GetMaxWriteSize returns the approximate byte count for the next Write, or 0 for no limit.
-	GetMaxWriteSize() int
+// AllowEndOfRIB makes Export send the marker of family, once, behind everything
+// that was imported or requested before the call. It does not block.
+func (s *Stream) AllowEndOfRIB(family route.Family) {
+	s.output.AllowEndOfRIB(family)
+}
+
+// Refresh sends every route of family again (RFC 2918).
+func (s *Stream) Refresh(family route.Family) {
+	s.RefreshFor(family, 0)
 }
 
 // Export writes UPDATEs to writer until ctx ends, the stream or the RIB closes,
 // or a Write fails, and returns the cause. Each Write holds whole messages. A
 // route is never sent to the neighbor that it came from. writer may implement
-// WatermarkWriter and WriteSizeLimiter.
+// export.WatermarkWriter and export.WriteSizeLimiter.
 func (s *Stream) Export(ctx context.Context, writer io.Writer) error {
-	stack.Reserve()
-	x := streamExporter{stream: s, writer: writer, writeSize: s.firstWriteSize}
-	x.watermarkWriter, _ = writer.(WatermarkWriter)
-	x.writeSizeLimiter, _ = writer.(WriteSizeLimiter)
-	for {
-		if err := x.sendPending(ctx); err != nil {
-			return err
-		}
-		select {
-		case <-s.wake:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-s.closed:
-			return ErrClosed
-		case <-s.rib.done:
-			return ErrClosed
-		}
-	}
+	return s.output.Export(ctx, writer)
 }
 
-// sendPending alternates between the families until both are idle.
-func (x *streamExporter) sendPending(ctx context.Context) error {
-	x.flushTime = time.Now()
-	defer x.stream.neighbor.exportWork.end()
-	defer x.releaseBuffer()
-	for isIdle := false; !isIdle; {
-		isIdle = true
-		x.stream.neighbor.exportWork.begin()
-		x.limitWriteSize()
-		var blocked []*adjRIBOut
-		for _, out := range x.stream.sent {
-			task := out.takeTask(x.writeSize)
-			hasProgressed, err := task.kind != taskNone, x.runTask(out, &task)
-			if task.kind == taskEncode {
-				if hasProgressed, err = x.runEncodeTask(out, task.priority); x.encodeRequests[out.table.family].ticket != 0 {
-					blocked = append(blocked, out)
-				}
-			}
-			if isIdle = isIdle && !hasProgressed; err != nil {
-				return err
-			}
-		}
-		if len(blocked) > 0 {
-			if err := x.waitForEncodeSlot(ctx, blocked, !isIdle); err != nil {
-				return err
-			}
-			isIdle = false
-		}
-		// Batches that yield few UPDATEs could otherwise keep those in the buffer for as long as they last.
-		if !isIdle && len(x.data) > 0 && time.Since(x.flushTime) > maxWriteTime {
-			if err := x.flush(); err != nil {
-				return err
-			}
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if x.writer == nil && x.stream.rib.exporter.isRecordingOverdue() {
-			break
-		}
-	}
-	return x.flush()
+// RefreshFor is Refresh for the ROUTE-REFRESH at the input offset request, which
+// increases. A standby only records request.
+func (s *Stream) RefreshFor(family route.Family, request uint64) {
+	s.output.RefreshFor(family, request)
 }
 
-// acquireBuffer precedes the encoding of routes.
-func (x *streamExporter) acquireBuffer() {
-	if x.pooledBuffer == nil {
-		x.pooledBuffer = exportBufferPool.Get().(*exportBuffer)
-		x.exportBuffer = *x.pooledBuffer
-	}
-	if x.writer == nil && !x.isPrefaulted { // A standby writes nothing, so its takeover would have the page faults.
-		clear(x.data[len(x.data):cap(x.data)])
-		x.isPrefaulted = true
-	}
+// HasStaleRoutes reports whether the neighbor may hold routes of an earlier connection.
+func (s *Stream) HasStaleRoutes() bool {
+	return s.output.HasStaleRoutes()
 }
 
-func (x *streamExporter) releaseBuffer() {
-	x.data = x.data[:0]
-	if x.pooledBuffer != nil {
-		*x.pooledBuffer = x.exportBuffer
-		exportBufferPool.Put(x.pooledBuffer)
-		x.exportBuffer, x.pooledBuffer = exportBuffer{}, nil
-	}
+// RepeatWithdrawals schedules the withdrawals that the neighbor may have lost with its earlier connections: those of
+// unread, and those of the previous stream that its AcceptedSizes do not cover. It may be called during Export.
+func (s *Stream) RepeatWithdrawals(unread withdrawallog.Unread) {
+	s.output.RepeatWithdrawals(unread)
 }
 
-func (x *streamExporter) limitWriteSize() {
-	if x.writeSizeLimiter == nil {
-		return
-	}
-	if limit := x.writeSizeLimiter.GetMaxWriteSize(); limit > 0 {
-		x.writeSize = min(x.writeSize, limit)
-	}
+// GetInitialWatermarks returns the watermarks of a stream whose Export has not started.
+func (s *Stream) GetInitialWatermarks() (watermarks [route.FamilyCount]Watermark) {
+	return s.output.GetInitialWatermarks()
 }
 
-func (x *streamExporter) runTask(out *adjRIBOut, task *exportTask) error {
-	switch task.kind {
-	case taskNone, taskEncode: // See runEncodeTask.
-	case taskAwaitEncoder:
-		<-task.batch.encoded // Encoding does no I/O, so the wait is short.
-	case taskSendChunk:
-		return x.sendChunk(out, task)
-	case taskRepeatWithdrawals:
-		return x.repeatWithdrawals(out)
-	case taskSendEndOfRIB:
-		x.data = bgp.AppendEndOfRIB(x.data, out.table.family)
-		x.updateCount++
-		out.markEndOfRIBSent()
-		return x.flush()
-	}
-	return nil
+// SetRevision follows the Commit of a config revision.
+func (r *RIB) SetRevision(revision uint64) {
+	r.exporter.SetRevision(revision)
 }
 
-func (x *streamExporter) sendChunk(out *adjRIBOut, task *exportTask) error {
-	// The watermark must show a transfer before its first message.
-	if out.reportedTransferVersion != task.transferVersion {
-		out.reportedTransferVersion = task.transferVersion
-		if err := x.flush(); err != nil {
-			return err
-		}
-	}
-	failpoint.BlockWhileEnabled("stall-export")
-	workload.Spend(workload.Export, task.end-task.start)
-	err := x.bufferChunk(out, task)
-	if task.priority == priorityUrgent {
-		x.stream.hasUrgentOutput.Store(true)
-	}
-	if err == nil && len(x.data) >= x.writeSize/2 {
-		err = x.flush()
-	}
-	return err
+// GetExportRevision returns the lowest Watermark.Revision of all streams, or the current revision.
+func (r *RIB) GetExportRevision() uint64 {
+	return r.exporter.GetLowestRevision()
 }
 
-func (x *streamExporter) bufferChunk(out *adjRIBOut, task *exportTask) error {
-	if exporter := &x.stream.rib.exporter; len(task.batch.ids) > exporter.limits.smallBatchSize {
-		exporter.chunkSlots[task.priority] <- struct{}{}
-		defer func() { <-exporter.chunkSlots[task.priority] }()
-	}
-	return x.editAdjRIBOut(out, func() { x.appendChunk(out, task) })
+// MarkAdvertisedStale states that the neighbor may retain routes of family from another processor. Until its
+// End-of-RIB or Flush, it is presumed to hold each route that passes its present export rules.
+func (n *Neighbor) MarkAdvertisedStale(family route.Family) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.output.MarkStale(family, n.rib.newExportConfig(&n.config))
 }
 
-// editAdjRIBOut calls edit with the right to modify the sets of out, unless the stream has ended.
-func (x *streamExporter) editAdjRIBOut(out *adjRIBOut, edit func()) error {
-	err := ErrClosed
-	x.stream.rib.runShared(func() {
-		// Reclamation does not protect the prefix IDs of a detached stream.
-		if !x.stream.isClosed() {
-			out.chunkMutex.Lock()
-			defer out.chunkMutex.Unlock()
-			if !x.stream.isDetached.Load() {
-				x.acquireBuffer()
-				edit()
-			}
-			err = nil
-		}
-	})
-	return err
-}
-
-// omissions are the prefixes of a chunk that need no message. Either set may be nil.
-type omissions struct {
-	// superseded holds those that a newer batch has sent, and inherited those that
-	// the previous processor has sent.
-	superseded, inherited *bitset.Set
-	// inheritedMessages holds the indexes of the messages that have a prefix of inherited.
-	inheritedMessages *bitset.Set
-}
-
-func (o omissions) isSuperseded(id uint32) bool { return o.superseded != nil && o.superseded.Has(id) }
-func (o omissions) isInherited(id uint32) bool  { return o.inherited != nil && o.inherited.Has(id) }
-
-// appendChunk encodes the neighbor's share of a chunk, and records it in out.
-func (x *streamExporter) appendChunk(out *adjRIBOut, task *exportTask) {
-	isDeferred := out.prepareRecord(task)
-	out.prepareEarlierRoutes(task)
-	batch, omitted := task.batch, out.prepareChunk(task)
-	isWhole := func(index int) bool {
-		return !out.isWithheld(&batch.messages[index]) && (omitted.superseded == nil || !out.supersededMessages.Has(uint32(index))) &&
-			(omitted.inherited == nil || !omitted.inheritedMessages.Has(uint32(index)))
-	}
-	x.withdrawnIDs = x.withdrawnIDs[:0]
-	for index := task.start + 1; index <= task.end; index++ {
-		if isWhole(index) {
-			start := index - 1
-			for index < task.end && isWhole(index+1) {
-				index++
-			}
-			out.recordAnnouncements(batch.ids[batch.messages[start].idEnd:batch.messages[index].idEnd], isDeferred)
-			x.appendMessages(out, task, batch.messages[start:index+1])
-			continue
-		}
-		if isDeferred {
-			out.deferred.excluded.Add(uint32(index))
-		}
-		if out.isWithheld(&batch.messages[index]) {
-			x.withdrawPrefixes(out, task, batch.getMessageIDs(index), omitted)
-		} else {
-			x.appendPartialMessage(out, task, index, omitted)
-		}
-	}
-	if isDeferred {
-		out.finishRecord(task)
-	}
-	if x.writer == nil {
-		out.unconfirmed.AddAll(x.withdrawnIDs)
-	} else {
-		out.table.index.PrefetchPrefixes(x.withdrawnIDs)
-		x.appendWithdrawals(out, len(x.withdrawnIDs), func(nlri []byte, index int) []byte {
-			return out.table.index.AppendNLRI(nlri, x.withdrawnIDs[index])
-		})
-	}
-	out.advertisedCount.Store(int64(out.advertised.Len()))
-}
-
-func (out *adjRIBOut) prepareChunk(task *exportTask) (omitted omissions) {
-	batch := task.batch
-	if task.priority == priorityBulk {
-		if task.start == 0 && out.superseded.Len() > 0 {
-			out.superseded.Clear()
-			out.supersededMessages.Clear()
-		}
-		for _, overlap := range task.superseded {
-			out.superseded.AddSparse(&overlap.prefixes)
-			out.supersededMessages.AddAll(overlap.getMessageIndexes())
-		}
-		if out.superseded.Len() > 0 {
-			omitted.superseded = &out.superseded
-		}
-		if task.holdsInheritedRoutes && batch.inherited != nil {
-			omitted.inherited, omitted.inheritedMessages = batch.inherited, batch.getInheritedMessages()
-		}
-	}
-	if task.start == 0 && len(batch.ids) <= out.table.rib.exporter.limits.smallBatchSize {
-		out.advertised.Prefetch(&batch.prefixes)
-	}
-	return omitted
-}
-
-func (out *adjRIBOut) isWithheld(message *batchMessage) bool {
-	return message.source == route.NoSource || message.source == out.stream.neighbor.source
-}
-
-// withdrawPrefixes withdraws or holds those of ids that the neighbor may have.
-func (x *streamExporter) withdrawPrefixes(out *adjRIBOut, task *exportTask, ids []uint32, omitted omissions) {
-	for _, id := range ids {
-		switch {
-		case !out.advertised.Has(id) && !out.earlier.Has(id) || omitted.isSuperseded(id):
-		case omitted.isInherited(id): // The previous processor has withdrawn it, or never sent it.
-			out.advertised.Remove(id)
-		case task.batch.holdsWithdrawals && !task.batch.expired.Has(id):
-			out.held.extend(task.since).Add(id)
-		default:
-			out.advertised.Remove(id)
-			out.held.Remove(id)
-			out.earlier.Remove(id)
-			x.withdrawnIDs = append(x.withdrawnIDs, id)
-		}
-	}
-}
-
-func (out *adjRIBOut) recordAnnouncements(ids []uint32, isDeferred bool) {
-	if !isDeferred {
-		out.advertised.AddAll(ids)
-	}
-	for index := 0; index < len(ids) && out.held.Len() > 0; index++ {
-		out.held.Remove(ids[index])
-	}
-}
-
-// appendMessages copies messages, after the first, and patches their next hop.
-func (x *streamExporter) appendMessages(out *adjRIBOut, task *exportTask, messages []batchMessage) {
-	if x.writer == nil {
-		return
-	}
-	first, last := &messages[0], &messages[len(messages)-1]
-	offset := len(x.data) - int(first.dataEnd) + bgp.GetNextHopOffset(out.table.family)
-	x.data = append(x.data, task.batch.data[first.dataEnd:last.dataEnd]...)
-	x.updateCount += uint64(len(messages) - 1)
-	for index := range messages[1:] {
-		switch field := x.data[offset+int(messages[index].dataEnd):]; {
-		case !messages[index+1].needsNextHop:
-		case len(task.nextHop) == 4: // A fixed size compiles to one store.
-			*(*[4]byte)(field) = [4]byte(task.nextHop)
-		default:
-			copy(field, task.nextHop)
-		}
-	}
-}
-
-// appendPartialMessage encodes the message at index again without the omitted prefixes.
-func (x *streamExporter) appendPartialMessage(out *adjRIBOut, task *exportTask, index int, omitted omissions) {
-	batch, family := task.batch, out.table.family
-	previous, message := &batch.messages[index-1], &batch.messages[index]
-	nextHop, block, nlri := splitAnnouncement(family, batch.data[previous.dataEnd:message.dataEnd], int(message.nlriSize))
-	if message.needsNextHop {
-		nextHop = task.nextHop
-	}
-	x.nlri = x.nlri[:0]
-	for position := previous.idEnd; position < message.idEnd; position++ {
-		size := bgp.GetPrefixSize(nlri[0])
-		if id := batch.ids[position]; !omitted.isSuperseded(id) {
-			out.recordAnnouncements(batch.ids[position:position+1], false)
-			if !omitted.isInherited(id) {
-				x.nlri = append(x.nlri, nlri[:size]...)
-			}
-		}
-		nlri = nlri[size:]
-	}
-	if len(x.nlri) > 0 && x.writer != nil {
-		x.data = bgp.AppendAnnouncement(x.data, family, nextHop, block, x.nlri)
-		x.updateCount++
-	}
-}
-
-// splitAnnouncement returns the arguments from which bgp.AppendAnnouncement made message.
-func splitAnnouncement(family route.Family, message []byte, nlriSize int) (nextHop, block, nlri []byte) {
-	offset := bgp.GetNextHopOffset(family)
-	nextHop = message[offset:][:message[offset-1]]
-	rest := message[bgp.GetAnnouncementOverheadFor(family, nextHop):]
-	if family == route.IPv4 {
-		return nextHop, rest[:len(rest)-nlriSize], rest[len(rest)-nlriSize:]
-	}
-	return nextHop, rest[nlriSize:], rest[:nlriSize]
-}
-
-// appendWithdrawals encodes count prefixes, of which appendPrefix appends the one at index.
-func (x *streamExporter) appendWithdrawals(out *adjRIBOut, count int, appendPrefix func(nlri []byte, index int) []byte) {
-	family := out.table.family
-	capacity := x.stream.parameters.MaxMessageSize - bgp.GetWithdrawalOverhead(family) - bgp.GetPrefixSize(family.MaxLength())
-	x.nlri = x.nlri[:0]
-	for index := range count {
-		if x.nlri = appendPrefix(x.nlri, index); len(x.nlri) > capacity || index+1 == count {
-			x.logWithdrawals(out, x.nlri)
-			x.data, x.nlri = bgp.AppendWithdrawal(x.data, family, x.nlri), x.nlri[:0]
-			x.updateCount++
-		}
-	}
-}
-
-// flush writes the buffer, and the watermarks if they have changed.
-func (x *streamExporter) flush() (err error) {
-	data, hasWatermarks, start := x.data, x.advanceWatermarks(), time.Now()
-	x.stream.neighbor.sentUpdateCount.Add(x.updateCount)
-	x.updateCount, x.outputSize = 0, x.outputSize+uint64(len(data))
-	x.stream.neighbor.exportWork.end() // The neighbor decides how long a Write takes.
-	if hasWatermarks {
-		err = x.watermarkWriter.WriteWithWatermarks(data, x.watermarks)
-	} else if len(data) > 0 {
-		_, err = x.writer.Write(data)
-	}
-	x.releaseBuffer()
-	x.stream.neighbor.exportWork.begin()
-	x.stream.hasUrgentOutput.Store(false)
-	x.flushTime = time.Now()
-	if limits := &x.stream.rib.exporter.limits; x.flushTime.Sub(start) >= maxWriteTime {
-		x.writeSize = max(x.writeSize/2, limits.minWriteSize)
-	} else if len(data) > 0 && len(data) >= x.writeSize/2 {
-		x.writeSize = min(x.writeSize*2, limits.maxWriteSize)
-	}
-	x.limitWriteSize()
-	return err
-}
-
-// advanceWatermarks reports whether x.watermarks must be written.
-func (x *streamExporter) advanceWatermarks() bool {
-	if x.watermarkWriter == nil || !x.stream.rib.publisher.tracksSequences.Load() {
-		return false
-	}
-	var watermarks [route.FamilyCount]Watermark
-	for _, out := range x.stream.sent {
-		var isValid bool
-		if watermarks[out.table.family], isValid = out.advanceWatermark(); !isValid {
-			return false
-		}
-	}
-	hasChanged := !x.hasWatermarks || watermarks != x.watermarks
-	x.watermarks, x.hasWatermarks = watermarks, true
-	return hasChanged
+// ClearAdvertisedStale states that the neighbor has deleted the routes of family from the connections that have ended.
+func (n *Neighbor) ClearAdvertisedStale(family route.Family) {
+	n.output.ClearStale(family)
 }

@@ -10,6 +10,8 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/export"
+	"nsfr/internal/processor/rib/pacing"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -77,7 +79,7 @@ func TestBlockedReaderCostsBoundedMemory(t *testing.T) {
 			}
 		}
 		r.assertSent(roundCount*len(prefixes)+1, 0)
-		assertEqual(t, "queue length of the blocked reader", len(blocked.sent[route.IPv4].queues[priorityBulk]), 0)
+		assertEqual(t, "queue length of the blocked reader", blocked.output.GetStats(route.IPv4).BulkBatchCount, 0)
 		blocked.receiver.setBlocked(false)
 		waitUntilIdle()
 		assertEqual(t, "announcement count of the blocked reader", blocked.receiver.announcementCount, 2*len(prefixes)+1)
@@ -101,7 +103,7 @@ func TestMemoryIsFlatUnderChurn(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		const roundCount, prefixesPerRound = 300, 100
 		r.sessions[1].receiver.setBlocked(true)
-		// The blocked reader retains prefix IDs until it reaches its lag limit.
+		// The blocked reader refers to prefix IDs until it reaches its lag limit.
 		const warmUpRoundCount = 50
 		index := r.tables[route.IPv4].index
 		var earlyBytes int
@@ -124,7 +126,7 @@ func TestMemoryIsFlatUnderChurn(t *testing.T) {
 	})
 }
 
-func TestRepairOvertakesQueuedTable(t *testing.T) {
+func TestRepairPreemptsQueuedTable(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefixes := makePrefixes(0, 10)
 		r.announce(0, prefixes...)
@@ -169,7 +171,7 @@ func TestChangeIsPendingUntilExported(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		for _, prefix := range makePrefixes(0, 2) {
 			r.sessions[0].announce(t, testPath{port: r.ports[0].ID}, prefix)
-			time.Sleep(minPublishInterval / 4)
+			time.Sleep(pacing.MinPublishInterval / 4)
 		}
 		assertEqual(t, "pending within the publish interval", r.HasPendingChanges(), true)
 		r.assertSent(2, 0)
@@ -217,8 +219,8 @@ func TestPolicyChangeCancelsTheRunningTransfer(t *testing.T) {
 		r.sessions[2].receiver.setBlocked(false)
 		waitUntilIdle()
 		writtenCount := r.sessions[2].receiver.announcementCount
-		if writtenCount == 0 || writtenCount > defaultExportLimits.minWriteSize/4 {
-			t.Errorf("%d rejected routes arrived, expected those of one write of %d bytes", writtenCount, defaultExportLimits.minWriteSize)
+		if writtenCount == 0 || writtenCount > export.DefaultLimits.MinWriteSize/4 {
+			t.Errorf("%d rejected routes arrived, expected those of one write of %d bytes", writtenCount, export.DefaultLimits.MinWriteSize)
 		}
 		r.assertSent(writtenCount, writtenCount)
 	})
@@ -266,7 +268,7 @@ func TestChangeThatExportRemovesIsNotSent(t *testing.T) {
 	})
 }
 
-func TestWithdrawalOvertakesAndCancelsQueuedAnnouncement(t *testing.T) {
+func TestWithdrawalPreemptsAndCancelsQueuedAnnouncement(t *testing.T) {
 	for _, family := range route.Families {
 		runWithRouter(t, func(t *testing.T, r *testRouter) {
 			const prefixCount = 20_000
@@ -283,7 +285,7 @@ func TestWithdrawalOvertakesAndCancelsQueuedAnnouncement(t *testing.T) {
 			receiver.setBlocked(false)
 			r.assertSent(prefixCount-1, 1)
 			assertEqualMaps(t, "the neighbor", receiver.getRoutes(), listAdvertised(r.neighbors[2]))
-			if receiver.countAtWithdrawal > defaultExportLimits.minWriteSize/4 {
+			if receiver.countAtWithdrawal > export.DefaultLimits.MinWriteSize/4 {
 				t.Errorf("the withdrawal followed %d announcements, expected those of one write", receiver.countAtWithdrawal)
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -16,7 +17,7 @@ func TestChurnStarvesNoTransfer(t *testing.T) {
 			runWithRouter(t, func(t *testing.T, r *testRouter) {
 				const stableCount, flappingCount, roundCount = 2000, 400, 150
 				waitUntilIdle()
-				r.exporter.limits.minLagSize = 1 << 30
+				r.exporter.Limits.MinLagSize = 1 << 30
 				prefixes := makePrefixes(0, stableCount+flappingCount)
 				announceVersion := func(prefixes []route.Prefix, version int) {
 					for index, prefix := range prefixes {
@@ -65,10 +66,7 @@ func TestBatchIsBoundedInBytes(t *testing.T) {
 		waitUntilIdle()
 		slow := r.openBlocked(1)
 		r.sessions[1].AllowEndOfRIB(route.IPv4)
-		queuedBytes := 0
-		for _, queued := range r.sessions[1].sent[route.IPv4].queues[priorityBulk] {
-			queuedBytes += len(queued.batch.data)
-		}
+		queuedBytes := r.sessions[1].output.GetStats(route.IPv4).BulkBytes
 		if queuedBytes == 0 || queuedBytes > maxQueuedBytes {
 			t.Errorf("%d bytes are queued, expected 1 to %d", queuedBytes, maxQueuedBytes)
 		}
@@ -82,8 +80,8 @@ func TestBatchIsBoundedInBytes(t *testing.T) {
 // interleaveOutput makes urgent and bulk chunks of one UPDATE each alternate from the start.
 func (r *testRouter) interleaveOutput() {
 	waitUntilIdle()
-	limits := &r.exporter.limits
-	limits.maxPrecedenceTime, limits.minWriteSize, limits.maxWriteSize = 0, 1, 1
+	limits := &r.exporter.Limits
+	limits.MaxPrecedenceTime, limits.MinWriteSize, limits.MaxWriteSize = 0, 1, 1
 }
 
 func TestInterleavedBulkChangeFollowsAnOlderUrgentOne(t *testing.T) {
@@ -140,7 +138,7 @@ func TestBulkCreditDelaysAWithdrawalBriefly(t *testing.T) {
 		prefixes, slow := makePrefixes(0, 1+withdrawnCount+bulkCount), r.sessions[1].receiver
 		r.announce(0, prefixes[:1+withdrawnCount]...)
 		waitUntilIdle()
-		r.exporter.limits.smallBatchSize = 0
+		r.exporter.Limits.SmallBatchSize = 0
 		release := r.occupyEncodeSlots()
 		for index, prefix := range prefixes[1+withdrawnCount:] {
 			path := makePath(0, 1)
@@ -155,13 +153,13 @@ func TestBulkCreditDelaysAWithdrawalBriefly(t *testing.T) {
 		waitUntilIdle()
 		r.sessions[0].withdraw(t, prefixes[0])
 		waitUntilIdle()
-		for range 2 * bulkCreditTimeout / writeTime {
+		for range 2 * export.BulkCreditTimeout / writeTime {
 			slow.releaseWaiters()
 			time.Sleep(writeTime)
 			synctest.Wait()
 		}
 		if _, hasRoute := slow.getRoutes()[prefixes[0]]; hasRoute {
-			t.Errorf("the withdrawal is unsent after %v", 2*bulkCreditTimeout)
+			t.Errorf("the withdrawal is still pending after %v", 2*export.BulkCreditTimeout)
 		}
 		slow.setBlocked(false)
 		waitUntilIdle()

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/wire/route"
 )
 
@@ -13,7 +14,7 @@ const shutdownAttribute, lowestPreferenceAttribute = "c00804ffff0000", "40050400
 func TestGracefulShutdownCommunityMakesAPathTheLastResort(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		prefix, path := makePrefix(route.IPv4, 0), makePath(0, 1)
-		path.communities = []uint32{1, gracefulShutdownCommunity}
+		path.communities = []uint32{1, bestpath.GracefulShutdownCommunity}
 		r.sessions[0].announce(t, path, prefix)
 		assertEqual(t, "port of the only path", r.getPort(prefix), r.ports[0].ID)
 		r.announce(2, prefix)

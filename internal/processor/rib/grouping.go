@@ -39,7 +39,8 @@ func (g *groupingPhase) wait(cancelled <-chan struct{}) {
 // scattersIDs reports whether the stream must wait for the end of the grouping phase.
 func (s *Stream) scattersIDs() bool {
 	const minUpdateCount, minRoutesPerUpdate = 256, 3
-	return s.input.updateCount >= minUpdateCount && s.input.routeCount < minRoutesPerUpdate*s.input.updateCount && s.rib.importer.grouping.ended.Load() != nil
+	return s.input.updateCount >= minUpdateCount && s.input.routeCount < minRoutesPerUpdate*s.input.updateCount &&
+		s.rib.importer.grouping.ended.Load() != nil
 }
 
 // WaitForPrefixes returns once the sessions have imported nearly the expected

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"nsfr/internal/processor/rib/decision"
 	"nsfr/internal/wire/route"
 )
 
@@ -65,7 +66,7 @@ func TestIGPCostDecidesBetweenInternalPathsOnly(t *testing.T) {
 		r.addLoopbackNeighbor(6).announce(t, testPath{port: 60, asPath: []uint32{8}}, prefix)
 		assertEqual(t, "port", r.getPort(prefix), second.ID)
 		found, _ := r.LookupExact(prefix)
-		assertEqual(t, "reason", found.Paths[1].Reason, ReasonCost)
+		assertEqual(t, "reason", found.Paths[1].Reason, decision.ReasonCost)
 		assertEqual(t, "backup", found.Entry.Backup, first.ID)
 		second.Cost = first.Cost
 		r.setIGPPorts(first, second)

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/processor/rib/admission"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -19,7 +20,7 @@ var ErrImportPanic = errors.New("panic during import")
 
 // streamInput is the import state of one Stream. Only Import uses it, except for failure.
 type streamInput struct {
-	scheduled scheduledStream
+	scheduled admission.Stream
 	// isApplying is the flag of a plain Import.
 	isApplying atomic.Bool
 	// needsConversion is set if attribute blocks cannot be stored as received.
@@ -31,7 +32,7 @@ type streamInput struct {
 }
 
 func newStreamInput(parameters SessionParameters) *streamInput {
-	return &streamInput{needsConversion: !parameters.FourByteAS, scheduled: scheduledStream{credits: make(chan int, 1)}}
+	return &streamInput{needsConversion: !parameters.FourByteAS, scheduled: admission.NewStream()}
 }
 
 // Import applies a run of whole UPDATE messages whose headers are valid. It
@@ -70,18 +71,18 @@ func (s *Stream) getFailure() error {
 // importTurn applies the first messages of updates, as far as the scheduler allows.
 func (s *Stream) importTurn(updates []byte, isApplying *atomic.Bool) (remaining []byte, err error) {
 	importer := s.rib.importer
-	credit := importer.scheduler.startTurn(&s.input.scheduled, len(updates), s.closed, s.rib.done)
+	credit := importer.scheduler.StartTurn(&s.input.scheduled, len(updates), s.closed, s.rib.done)
 	if credit == 0 {
 		return nil, ErrClosed
 	}
 	batch := importBatchPool.Get().(*importBatch)
-	batch.result = turnResult{}
-	s.neighbor.importWork.begin()
+	batch.result = admission.TurnResult{}
+	s.neighbor.importWork.Begin()
 	isApplying.Store(true)
 	defer func() {
-		s.neighbor.importWork.end()
+		s.neighbor.importWork.End()
 		isApplying.Store(false)
-		if importer.scheduler.finishTurn(&s.input.scheduled, batch.result) {
+		if importer.scheduler.FinishTurn(&s.input.scheduled, batch.result) {
 			s.rib.selector.wake.Notify()
 			s.rib.selector.expedite.Notify()
 		}

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"nsfr/internal/processor/rib/decision"
+	"nsfr/internal/processor/rib/policycache"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -109,7 +111,7 @@ func TestQueriesExplainSelection(t *testing.T) {
 		r.announce(2, covering)
 		found, _ := r.LookupExact(covering)
 		reasons := [...]Reason{found.Paths[0].Reason, found.Paths[1].Reason, found.Paths[2].Reason}
-		assertEqual(t, "reasons", reasons, [...]Reason{"", ReasonLoop, ReasonPathLength})
+		assertEqual(t, "reasons", reasons, [...]Reason{"", ReasonLoop, decision.ReasonPathLength})
 		assertEqual(t, "Backup of the last path", found.Paths[2].Backup, true)
 		routes := slices.Collect(r.Walk(route.IPv4))
 		assertEqual(t, "walked prefixes", [...]route.Prefix{routes[0].Prefix, routes[1].Prefix}, [...]route.Prefix{covering, rejected})
@@ -197,14 +199,15 @@ func TestImportRecoversFromAPanic(t *testing.T) {
 		r.announce(1, prefixes[0])
 		waitUntilIdle()
 		policy := &r.neighbors[0].received[route.IPv4].rules.policy
-		policy.caches = []*membershipCache{nil}
+		policy.Origins = new(policycache.OriginCache) // It has no index, so its first use panics.
 		assertEqual(t, "the error is ErrImportPanic", errors.Is(r.sessions[0].Import(makeUpdate(prefixes[1], nil)), ErrImportPanic), true)
 		assertEqual(t, "source after the panic", r.getSourceIndex(prefixes[0]), 1)
-		policy.caches = nil
+		policy.Origins = nil
 		r.sessions[0].close()
 		r.open(0)
 		r.announce(0, prefixes...)
 		assertEqual(t, "source in the next session", r.getSourceIndex(prefixes[0]), 0)
-		assertEqual(t, "free cores", r.importer.scheduler.backlog.freeCoreCount, r.coreCount)
+		freeCoreCount, _ := r.importer.scheduler.GetLoad()
+		assertEqual(t, "free cores", freeCoreCount, r.coreCount)
 	})
 }

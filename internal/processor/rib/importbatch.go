@@ -5,7 +5,10 @@ import (
 
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/workload"
+	"nsfr/internal/processor/rib/admission"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/processor/rib/prefixindex"
 	"nsfr/internal/processor/rib/setcodec"
 	"nsfr/internal/wire/bgp"
@@ -35,7 +38,7 @@ type routeBatch struct {
 type importBatch struct {
 	routes [route.FamilyCount]routeBatch
 	// result sums up the batches of the current turn.
-	result turnResult
+	result admission.TurnResult
 	// malformedCount counts the UPDATEs that are treated as withdrawals, and
 	// malformedCause is the error of the last one.
 	malformedCount uint64
@@ -46,7 +49,7 @@ type importBatch struct {
 	evaluator pathEvaluator
 	// convertedSets backs the sets that do not have their plain form as received.
 	convertedSets       []byte
-	compactSets         setList
+	compactSets         setcodec.List
 	ids, cells, scratch []uint32
 	// setIDs has one element for each section.
 	setIDs    []uint32
@@ -69,7 +72,7 @@ func (b *importBatch) importMessages(s *Stream, updates []byte, maxUpdateCount u
 		return updates, err
 	}
 	routeCount := b.routes[route.IPv4].keys.Len() + b.routes[route.IPv6].keys.Len()
-	b.result.routeCount += routeCount
+	b.result.RouteCount += routeCount
 	s.input.routeCount += uint64(routeCount)
 	s.input.updateCount += updateCount
 	s.neighbor.receivedUpdateCount.Add(updateCount)
@@ -94,8 +97,9 @@ func (b *importBatch) decodeUpdates(s *Stream, updates []byte, maxUpdateCount ui
 	ipv4, ipv6 := &b.routes[route.IPv4], &b.routes[route.IPv6]
 	// The input has left the cache while the stream waited for its turn.
 	const prefetchDistance = 4 << 10
-	needsConversion, minRestSize := s.input.needsConversion, max(len(updates)-maxTurnSize, 0)
-	for unloaded := updates; len(updates) > minRestSize && ipv4.keys.Len()+ipv6.keys.Len() < importBatchSize && updateCount < maxUpdateCount; updateCount++ {
+	needsConversion, minRestSize := s.input.needsConversion, max(len(updates)-admission.MaxTurnSize, 0)
+	for unloaded := updates; len(updates) > minRestSize && ipv4.keys.Len()+ipv6.keys.Len() < importBatchSize &&
+		updateCount < maxUpdateCount; updateCount++ {
 		for len(unloaded) > max(len(updates)-prefetchDistance, paged.PrefetchSize) {
 			paged.PrefetchBytes(unloaded)
 			unloaded = unloaded[paged.PrefetchSize:]
@@ -193,12 +197,12 @@ func (b *importBatch) applyRoutes(s *Stream) error {
 
 func (b *importBatch) applyFamily(s *Stream, in *adjRIBIn, routes *routeBatch) error {
 	count := routes.keys.Len()
-	b.ids, b.cells, b.scratch = resize(b.ids, count), resize(b.cells, count), resize(b.scratch, 2*count)
-	b.listMasks = resize(b.listMasks, count)
+	b.ids, b.cells, b.scratch = hotloop.Resize(b.ids, count), hotloop.Resize(b.cells, count), hotloop.Resize(b.scratch, 2*count)
+	b.listMasks = hotloop.Resize(b.listMasks, count)
 	if err := in.table.index.Resolve(&routes.keys, b.ids); err != nil {
 		return newResourceError(err)
 	}
-	b.result.newIDCount += routes.keys.GetInsertedCount()
+	b.result.NewIDCount += routes.keys.GetInsertedCount()
 	isStored := false
 	defer func() {
 		if !isStored {
@@ -207,7 +211,7 @@ func (b *importBatch) applyFamily(s *Stream, in *adjRIBIn, routes *routeBatch) e
 		}
 	}()
 	return s.writeAdjRIBIn(in, func() error {
-		if s.isDetached.Load() {
+		if s.output.IsDetached() {
 			return nil
 		}
 		err := b.classifyRoutes(in, routes)
@@ -217,7 +221,8 @@ func (b *importBatch) applyFamily(s *Stream, in *adjRIBIn, routes *routeBatch) e
 		} else if err == nil {
 			in.excludeReaders(func() { err = in.storeWithinLimit(b.ids, b.cells, b.scratch) })
 		}
-		if isStored = err == nil; !isStored {
+		isStored = err == nil
+		if !isStored {
 			in.replacedCount += len(routes.sets)
 		}
 		return err
@@ -230,7 +235,7 @@ func (b *importBatch) classifyRoutes(in *adjRIBIn, routes *routeBatch) error {
 	if err := b.storeSets(in, routes); err != nil {
 		return newResourceError(err)
 	}
-	in.rules.policy.getListMasks(b.ids, listMasks, b.scratch)
+	in.rules.policy.GetListMasks(b.ids, listMasks, b.scratch)
 	position, prefetchedCount := 0, 0
 	for sectionIndex, set := range routes.sets {
 		end := routes.sectionEnds[sectionIndex]
@@ -256,7 +261,7 @@ func (b *importBatch) classifyRoutes(in *adjRIBIn, routes *routeBatch) error {
 		}
 		if set == nil {
 			clear(cells[position:end])
-			b.result.withdrawalCount += end - position
+			b.result.WithdrawalCount += end - position
 		}
 		position = end
 	}
@@ -267,11 +272,12 @@ func (b *importBatch) classifyRoutes(in *adjRIBIn, routes *routeBatch) error {
 // reuseClasses reports whether it has filled cells with those that ids already have for setID. A set of a standby's
 // copy has no cached class, so a restarting neighbor's table would otherwise pass the policy again.
 func (in *adjRIBIn) reuseClasses(setID uint32, ids, cells []uint32) bool {
-	if in.staleCount == 0 || *in.sets.GetAnnotation(setID) != 0 || in.unclassified.Len() > 0 || in.rules.policy.origins != nil {
+	if in.staleCount == 0 || *in.sets.GetAnnotation(setID) != 0 || in.unclassified.Len() > 0 || in.rules.policy.Origins != nil {
 		return false
 	}
 	for position, id := range ids {
-		if cells[position] = in.paths.Get(id); getSetID(cells[position]) != setID {
+		cells[position] = in.paths.Get(id)
+		if pathclass.GetSetID(cells[position]) != setID {
 			return false
 		}
 	}
@@ -281,8 +287,8 @@ func (in *adjRIBIn) reuseClasses(setID uint32, ids, cells []uint32) bool {
 // storeSets fills b.setIDs. A restarting neighbor resends nearly every route as it was, so its sets are first
 // compared with those of the stale paths, which takes neither a hash nor the cache miss of a bucket.
 func (b *importBatch) storeSets(in *adjRIBIn, routes *routeBatch) error {
-	sets := b.compactSets.encode(&in.rules.codec, routes.sets)
-	b.setIDs = resize(b.setIDs, len(sets))
+	sets := b.compactSets.Encode(&in.rules.codec, routes.sets)
+	b.setIDs = hotloop.Resize(b.setIDs, len(sets))
 	if in.staleCount == 0 {
 		return in.storeSets(sets, b.setIDs)
 	}
@@ -292,29 +298,7 @@ func (b *importBatch) storeSets(in *adjRIBIn, routes *routeBatch) error {
 	}
 	in.paths.Prefetch(lastIDs, b.setIDs)
 	for index, id := range lastIDs {
-		b.setIDs[index] = getSetID(in.paths.Get(id))
+		b.setIDs[index] = pathclass.GetSetID(in.paths.Get(id))
 	}
 	return in.sets.InternChanged(sets, b.setIDs)
-}
-
-// setList is a reusable list of compact attribute sets.
-type setList struct {
-	sets [][]byte
-	data []byte
-}
-
-// encode returns the compact form of each of plainSets that is not nil.
-func (l *setList) encode(codec *setcodec.Codec, plainSets [][]byte) [][]byte {
-	if codec.IsIdentity {
-		return plainSets
-	}
-	l.sets, l.data = resize(l.sets, len(plainSets)), l.data[:0]
-	for index, plain := range plainSets {
-		if l.sets[index] = nil; plain != nil {
-			start := len(l.data)
-			l.data = codec.AppendCompact(l.data, plain)
-			l.sets[index] = l.data[start:]
-		}
-	}
-	return l.sets
 }

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib/admission"
 )
 
 // importer is the state of import that all neighbors share. Its goroutine
 // compacts attribute sets, enforces the limits and returns free memory.
 type importer struct {
 	rib       *RIB
-	scheduler importScheduler
+	scheduler admission.Scheduler
 	grouping  groupingPhase
 	compactor compactor
 	limiter   limiter
@@ -25,7 +26,7 @@ type importer struct {
 
 func newImporter(r *RIB) *importer {
 	i := &importer{rib: r, compactor: compactor{wake: wait.NewSignal()}, memoryChanged: wait.NewSignal()}
-	i.scheduler.backlog.freeCoreCount = r.coreCount
+	i.scheduler.SetCoreCount(r.coreCount)
 	i.limiter.initialize()
 	return i
 }
@@ -46,7 +47,8 @@ func (i *importer) run() {
 			}
 		case <-i.memoryChanged:
 		case <-trim:
-			if i.rib.pool.Trim(trimSize); !i.rib.pool.CanTrim() {
+			i.rib.pool.Trim(trimSize)
+			if !i.rib.pool.CanTrim() {
 				// The routes left garbage on the heap too, and a quiet process rarely
 				// collects. A sync.Pool keeps its objects for one collection.
 				runtime.GC()
@@ -74,3 +76,6 @@ func (i *importer) finishPass() {
 		i.memoryChanged.Notify()
 	}
 }
+
+// IsImportSaturated reports whether the cores limit the table transfers. It takes no lock.
+func (r *RIB) IsImportSaturated() bool { return r.importer.scheduler.IsSaturated() }

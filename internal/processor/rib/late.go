@@ -32,10 +32,10 @@ func (n *Neighbor) NewLateInput() *LateInput {
 
 // isSuperseded reports whether the connection has ended, and a later one has announced or withdrawn the prefix id.
 func (l *LateInput) isSuperseded(family route.Family, id uint32) bool {
-	in, out := l.neighbor.received[family], l.neighbor.sent[family].Load()
+	in, output := l.neighbor.received[family], l.neighbor.output.FindStream(family)
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
-	return out != nil && out.stream != l.stream && in.refreshed.Has(id)
+	return output != nil && (l.stream == nil || output != l.stream.output) && in.refreshed.Has(id)
 }
 
 // Finish follows the import of the input. The selection is asynchronous.
@@ -104,7 +104,7 @@ func (t *table) findSuspectPrefixes(promotion *Promotion) (all *bitset.Set) {
 	})
 	// The mirror can be ahead of the input too, as after a takeover that has not received that input either.
 	for id := range t.mirror.differing.All() {
-		installed, selectedSource := t.mirror.entries.At(id).entry, t.states.At(id).entry.Source
+		installed, selectedSource := t.mirror.Entries.At(id).Entry, t.states.At(id).entry.Source
 		for _, late := range promotion.LateInputs {
 			if source := late.neighbor.source; installed.Source == source || selectedSource == source && t.hasInstalledPath(id, installed) {
 				addPrefix(late, id, installed.Source)
@@ -128,7 +128,7 @@ func (l *LateInput) mayChange(w *worker, id uint32, result *rowDecision) bool {
 	if !l.suspect[family].Has(id) || w.topology.getAdjRIBIn(l.neighbor.source, family) == nil {
 		return false
 	}
-	isBest := result.best != nil && result.best.isFrom(l)
+	isBest := result.best != nil && l.isSourceOf(result.best)
 	return (isBest || l.selected[family].Has(id)) && !l.isSuperseded(family, id)
 }
 
@@ -159,27 +159,28 @@ func (w *worker) updateFrozenEntry(entry *route.Entry, result *rowDecision) {
 	if entry.Source == route.NoSource {
 		return
 	}
-	for index := range result.candidates {
-		if path := &result.candidates[index]; path.view.neighbor.source == entry.Source {
-			entry.Stale = path.isStale
+	for index := range result.Candidates {
+		if path := &result.Candidates[index]; path.View.neighbor.source == entry.Source {
+			entry.Stale = path.IsStale
 		}
 	}
 	hasPath := func(port route.PortID) bool {
-		return slices.ContainsFunc(result.candidates, func(path candidate) bool { return path.port == port })
+		return slices.ContainsFunc(result.Candidates, func(path candidate) bool { return path.Port == port })
 	}
-	result.excludedPort = entry.Port
-	result.backup = result.selectBest()
+	result.ExcludedPort = entry.Port
+	result.backup = result.SelectBest()
+	isSourceOfBackup := func(late *LateInput) bool { return late.isSourceOf(result.backup) }
 	switch {
 	case len(w.topology.getMembers(entry.Backup)) > 0:
 		w.topology.removeBackups(entry, func(port route.PortID) bool { return !hasPath(port) && port != entry.Port })
-	case result.backup != nil && !slices.ContainsFunc(w.table.lateInputs, result.backup.isFrom):
-		entry.Backup, entry.Flags = result.backup.port, route.HasOtherPath
+	case result.backup != nil && !slices.ContainsFunc(w.table.lateInputs, isSourceOfBackup):
+		entry.Backup, entry.Flags = result.backup.Port, route.HasOtherPath
 	case !hasPath(entry.Backup):
 		entry.Backup = route.NoPort
 	}
 }
 
-func (c *candidate) isFrom(late *LateInput) bool { return c.view.neighbor == late.neighbor }
+func (l *LateInput) isSourceOf(path *candidate) bool { return path.View.neighbor == l.neighbor }
 
 func (t *table) isOutdated(id uint32) bool {
 	t.mutex.Lock()

@@ -2,6 +2,7 @@ package rib
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"nsfr/internal/wire/route"
 )
@@ -69,5 +70,25 @@ func TestAbandonedLateInputKeepsOnlyItsOwnEntries(t *testing.T) {
 		assertEqual(t, "source of the entry without a path", r.getSourceIndex(added), 0)
 		late.Finish()
 		assertEqual(t, "its source after the sweep", r.getSourceIndex(added), -1)
+	})
+}
+
+// A neighbor whose table transfer ends meanwhile lacks the frozen route, so the next standby must not take it for advertised.
+func TestNextStandbyGetsAFrozenRouteAsUnknown(t *testing.T) {
+	runWithStandby(t, makePrefixes(0, 1), func(t *testing.T, r *testRouter, s *testStandby) {
+		added := makePrefixes(100, 1)[0]
+		r.announce(0, added)
+		late := r.promoteWithLateInput(s, 0)
+		defer late.Finish()
+		synctest.Wait() // The first reclamation would free the mirror's fingerprints.
+		isUnknown := map[route.Prefix]bool{}
+		_, batches := r.CopyInstalled()
+		for batch := range batches {
+			for _, change := range batch {
+				isUnknown[change.Prefix] = change.Fingerprint == 0
+			}
+		}
+		assertEqual(t, "the frozen route is unknown", isUnknown[added], true)
+		assertEqual(t, "the other route is unknown", isUnknown[makePrefixes(0, 1)[0]], false)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"nsfr/internal/config"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/processor/rib/prefixindex"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -87,9 +88,10 @@ func addGarbageAllowance(limit int64) int64 {
 	return limit + limit/16
 }
 
-// isOverfull leaves the IDs that wait for a slow reader to limitRetainedPrefixes.
+// isOverfull leaves the IDs that wait for a slow reader to limitReferencedPrefixes.
 func (l *limiter) isOverfull(t *table) bool {
-	return int64(t.index.Len())-min(l.tables[t.family].retainedCount.Load(), l.getRetentionLimit()) > addGarbageAllowance(l.maxPrefixCount.Load())
+	return int64(t.index.Len())-min(l.tables[t.family].referencedCount.Load(),
+		l.getReferenceLimit()) > addGarbageAllowance(l.maxPrefixCount.Load())
 }
 
 func (l *limiter) needsPrefixCheck(t *table) bool {
@@ -172,7 +174,8 @@ func (i *importer) enforceLimits() {
 			i.updateTableBacklog()
 			for hasEvicted := true; hasEvicted; {
 				shares := t.measurePrefixShares(neighbors)
-				hasEvicted = evictFirstUser(neighbors, shares, t.rankByGrowth(neighbors, shares), i.limiter.maxPrefixCount.Load(), t.family.String()+" prefixes")
+				hasEvicted = evictFirstUser(neighbors, shares, t.rankByGrowth(neighbors, shares), i.limiter.maxPrefixCount.Load(),
+					t.family.String()+" prefixes")
 			}
 			i.limiter.checkedIDCounts[family].Store(int64(t.index.Len()))
 		}
@@ -181,15 +184,15 @@ func (i *importer) enforceLimits() {
 
 // updateTableBacklog tells the scheduler whether a table is overfull.
 func (i *importer) updateTableBacklog() {
-	i.scheduler.update(func() {
-		i.scheduler.backlog.isTableOverfull = false
+	i.scheduler.UpdateTableOverfull(func() (isOverfull bool) {
 		for family, t := range i.rib.tables {
 			if i.limiter.isOverfull(t) && !i.rib.isStandby.Load() {
-				i.scheduler.backlog.isTableOverfull = true
+				isOverfull = true
 			} else {
 				i.limiter.checkedIDCounts[family].Store(0)
 			}
 		}
+		return isOverfull
 	})
 }
 
@@ -329,7 +332,7 @@ func (t *table) countOwnUnresolved(source route.SourceID) (entryCount int) {
 		for id := range t.index.GetIDLimit() {
 			state := t.states.At(id)
 			isGuess := state.entry.Flags&route.HasGuessedSource != 0
-			entryCount += countTrue(state.flags.has(flagUnresolved) && state.entry.Source == source && !isGuess)
+			entryCount += hotloop.CountTrue(state.flags.has(flagUnresolved) && state.entry.Source == source && !isGuess)
 		}
 	})
 	return entryCount

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"nsfr/internal/config"
+	"nsfr/internal/processor/rib/admission"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -104,7 +105,7 @@ func TestWithdrawalsOfNewPrefixesWaitForSelection(t *testing.T) {
 		prefixCount = r.GetCounters(route.IPv4).Prefixes
 	})
 	<-finished
-	if limit := maxUnselectedWithdrawals + runLength; prefixCount > limit {
+	if limit := admission.MaxUnselectedWithdrawals + runLength; prefixCount > limit {
 		t.Errorf("withdrawals took %d prefix IDs during one pass, expected at most %d", prefixCount, limit)
 	}
 }
@@ -400,7 +401,7 @@ func TestSmallLeaksDoNotResetTheOnlyTransit(t *testing.T) {
 	})
 }
 
-func TestStalledReaderDelaysNoImportAndRetainsBoundedPrefixes(t *testing.T) {
+func TestStalledReaderDelaysNoImportAndReferencesBoundedPrefixes(t *testing.T) {
 	const leakSize = 35_000
 	runWithLimits(t, 3, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
 		r.importer.limiter.minPrefixCount = 50_000
@@ -429,7 +430,7 @@ func TestStalledReaderDelaysNoImportAndRetainsBoundedPrefixes(t *testing.T) {
 	})
 }
 
-func TestStaleHolderRetainsBoundedPrefixes(t *testing.T) {
+func TestStaleHolderReferencesBoundedPrefixes(t *testing.T) {
 	const sharedLimit, runLength = 40_000, 10_000
 	runWithLimits(t, 2, NeighborConfig{}, func(t *testing.T, r *limitedRouter) {
 		r.importer.limiter.minPrefixCount = sharedLimit

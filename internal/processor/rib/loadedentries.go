@@ -89,7 +89,7 @@ func (t *table) abandonPorts(hasLostNextHop func(route.PortID) bool) {
 		}
 	}
 	isLost := func(port route.PortID) bool { return lostPorts.Has(uint32(port)) || topology.hasLeftSubnet(port) }
-	if lostPorts.Len() == 0 && t.rib.nextHops.slots.Load() == nil {
+	if lostPorts.Len() == 0 && !t.rib.nextHops.IsInUse() {
 		return
 	}
 	var backupIDs []uint32

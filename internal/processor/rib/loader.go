@@ -1,6 +1,10 @@
 package rib
 
 import (
+	"nsfr/internal/processor/rib/bestpath"
+	"nsfr/internal/processor/rib/decision"
+	"nsfr/internal/processor/rib/hotloop"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -27,7 +31,7 @@ type pathLoader struct {
 
 type cachedPath struct {
 	tag pathTag
-	key decisionKey
+	key decision.Key
 	// attributeID is 0 until the path is interned as a best path. Until then,
 	// recordNumber is 0 or the index plus 1 of its pending record.
 	attributeID, recordNumber uint32
@@ -47,7 +51,7 @@ type recordRequest struct {
 	cached       *cachedPath
 	id, cell     uint32
 	recordNumber uint32
-	localKind    pathKind
+	localKind    bestpath.Kind
 }
 
 func (l *pathLoader) startPass(t *table) {
@@ -59,29 +63,30 @@ func (l *pathLoader) startPass(t *table) {
 // holds the path's attributes.
 func (l *pathLoader) findPath(view *adjRIBInView, id, cell uint32) (path *cachedPath, isNew bool) {
 	bound := &view.rules.policy
-	tag := pathTag{l.passNumber, bound.getListMask(id), bound.getOriginTag(id), cell, view.neighbor.source, view.generation}
+	tag := pathTag{l.passNumber, bound.GetListMask(id), bound.GetOriginTag(id), cell, view.neighbor.source, view.generation}
 	path = &l.cache[(cell+uint32(tag.source)<<18)*0x9e3779b1>>(32-pathCacheBits)]
 	if path.tag == tag {
 		return path, false
 	}
 	l.evaluator.evaluateCell(view, id, cell)
-	*path = cachedPath{tag: tag, key: newDecisionKey(view, &l.evaluator.attributes)}
+	*path = cachedPath{tag: tag, key: decision.NewKey(view.regularKey, &l.evaluator.attributes)}
 	return path, true
 }
 
-func (l *pathLoader) loadKey(view *adjRIBInView, id, cell uint32) decisionKey {
+// LoadKey implements decision.Loader.
+func (l *pathLoader) LoadKey(view *adjRIBInView, id, cell uint32) (key decision.Key, dependsOnPrefix bool) {
 	path, _ := l.findPath(view, id, cell)
-	return path.key
+	return path.key, view.rules.policy.DependsOnPrefix()
 }
 
 // requestRecord makes the next completeRequests set the item's attribute ID.
 func (l *pathLoader) requestRecord(item *selectionItem, view *adjRIBInView, cell uint32) {
-	view.sets.PrefetchDescriptor(getSetID(cell))
+	view.sets.PrefetchDescriptor(pathclass.GetSetID(cell))
 	l.requests = append(l.requests, recordRequest{result: &item.state.attributeID, view: view, id: item.id, cell: cell})
 }
 
 // requestLocalRecord is requestRecord for a route of this router.
-func (l *pathLoader) requestLocalRecord(item *selectionItem, kind pathKind) {
+func (l *pathLoader) requestLocalRecord(item *selectionItem, kind bestpath.Kind) {
 	l.requests = append(l.requests, recordRequest{result: &item.state.attributeID, id: item.id, localKind: kind})
 }
 
@@ -91,7 +96,7 @@ func (l *pathLoader) completeRequests() {
 	l.records, l.recordData = l.records[:0], l.recordData[:0]
 	for index := range l.requests {
 		if request := &l.requests[index]; request.view != nil {
-			request.view.sets.PrefetchString(getSetID(request.cell))
+			request.view.sets.PrefetchString(pathclass.GetSetID(request.cell))
 		}
 	}
 	for index := range l.requests {
@@ -116,8 +121,8 @@ func (l *pathLoader) completeRequests() {
 func (l *pathLoader) prepareRequest(request *recordRequest) {
 	view := request.view
 	if view == nil {
-		origin := pathOrigin{source: route.LocalSource, kind: request.localKind}
-		request.recordNumber = l.addRecord(origin, newLocalAttributes(l.table.family))
+		origin := bestpath.Origin{Source: route.LocalSource, Kind: request.localKind}
+		request.recordNumber = l.addRecord(origin, bestpath.NewLocalAttributes(l.table.family))
 		return
 	}
 	path, isNew := l.findPath(view, request.id, request.cell)
@@ -130,9 +135,9 @@ func (l *pathLoader) prepareRequest(request *recordRequest) {
 	*request.result, request.cached, request.recordNumber = path.attributeID, path, path.recordNumber
 }
 
-func (l *pathLoader) addRecord(origin pathOrigin, attributes *bgp.Attributes) (recordNumber uint32) {
+func (l *pathLoader) addRecord(origin bestpath.Origin, attributes *bgp.Attributes) (recordNumber uint32) {
 	start := len(l.recordData)
-	l.recordData = appendBestPath(l.recordData, origin, attributes)
+	l.recordData = bestpath.Append(l.recordData, origin, attributes)
 	l.records = append(l.records, l.recordData[start:])
 	return uint32(len(l.records))
 }
@@ -141,7 +146,7 @@ func (l *pathLoader) addRecord(origin pathOrigin, attributes *bgp.Attributes) (r
 // the prefixes again after a compaction.
 func (l *pathLoader) internRecords() {
 	t := l.table
-	l.attributeIDs = resize(l.attributeIDs, len(l.records))
+	l.attributeIDs = hotloop.Resize(l.attributeIDs, len(l.records))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	defer t.publishRecordBytes()

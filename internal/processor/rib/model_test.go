@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -113,7 +114,7 @@ func (m *model) selectRoute(prefix route.Prefix) (entry route.Entry, exported *m
 			}
 		}
 	}
-	if pathCount := len(m.getSelectablePaths(prefix, route.NoPort)); pathCount > countTrue(entry.Source != route.LocalSource) {
+	if pathCount := len(m.getSelectablePaths(prefix, route.NoPort)); pathCount > hotloop.CountTrue(entry.Source != route.LocalSource) {
 		entry.Flags = route.HasOtherPath
 	}
 	if entry.Port != route.DiscardPort {

@@ -4,7 +4,10 @@ import (
 	"net/netip"
 	"slices"
 
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/hotloop"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -28,8 +31,8 @@ type Monitor struct {
 	isPostPolicy bool
 	// backlog gets half of each batch, so every prefix is reported although changed never becomes empty.
 	changed, backlog bitset.Set
-	// held has the prefixes for which the reader has a path. Their IDs are not freed.
-	held bitset.Set
+	// reported has the prefixes for which the reader has a path. Their IDs are not freed.
+	reported bitset.Set
 }
 
 // NewMonitor returns a Monitor of the neighbor's paths as they were received, or with
@@ -127,7 +130,7 @@ func (m *Monitor) appendBatch(updates []byte, b *MonitorBuffers, changedCount in
 	b.paths, b.setIDs, b.withdrawals = b.paths[:0], b.setIDs[:0], b.withdrawals[:0]
 	for position, id := range b.ids {
 		if cell := in.paths.Get(id); cell != 0 {
-			b.paths, b.setIDs = append(b.paths, uint64(cell)<<32|uint64(position)), append(b.setIDs, getSetID(cell))
+			b.paths, b.setIDs = append(b.paths, uint64(cell)<<32|uint64(position)), append(b.setIDs, pathclass.GetSetID(cell))
 		} else {
 			m.withdraw(b, id)
 		}
@@ -135,15 +138,15 @@ func (m *Monitor) appendBatch(updates []byte, b *MonitorBuffers, changedCount in
 	in.view.sets.PrefetchDescriptors(b.setIDs)
 	slices.Sort(b.paths) // The paths of one attribute set share an UPDATE.
 	in.view.sets.PrefetchStrings(b.setIDs)
-	b.listMasks = resize(b.listMasks, len(b.paths))
-	b.scratch, b.setIDs = resize(b.scratch, len(b.paths)), b.setIDs[:0]
+	b.listMasks = hotloop.Resize(b.listMasks, len(b.paths))
+	b.scratch, b.setIDs = hotloop.Resize(b.scratch, len(b.paths)), b.setIDs[:0]
 	ids := b.setIDs
 	for _, path := range b.paths {
 		ids = append(ids, b.ids[uint32(path)])
 	}
 	index.PrefetchPrefixes(ids)
 	if m.isPostPolicy {
-		in.view.rules.policy.getListMasks(ids, b.listMasks, b.scratch)
+		in.view.rules.policy.GetListMasks(ids, b.listMasks, b.scratch)
 	} else {
 		clear(b.listMasks)
 	}
@@ -173,12 +176,12 @@ func (m *Monitor) getOriginTag(id uint32) uint64 {
 	if !m.isPostPolicy {
 		return 0
 	}
-	return m.in.view.rules.policy.getOriginTag(id)
+	return m.in.view.rules.policy.GetOriginTag(id)
 }
 
 func (m *Monitor) withdraw(b *MonitorBuffers, id uint32) {
-	if m.held.Has(id) {
-		m.held.Remove(id)
+	if m.reported.Has(id) {
+		m.reported.Remove(id)
 		b.withdrawals = append(b.withdrawals, m.in.table.index.GetPrefix(id))
 	}
 }
@@ -188,8 +191,9 @@ func (m *Monitor) appendRun(updates []byte, b *MonitorBuffers, cell uint32, ids 
 	view, index := &m.in.view, m.in.table.index
 	var nextHop, block []byte
 	if !m.isPostPolicy {
-		nextHop, block = splitNextHop(view.rules.family, b.evaluator.expandSet(view.rules, view.sets.Get(getSetID(cell))), &b.block)
-	} else if b.evaluator.evaluateCell(view, ids[0], cell).preference != 0 {
+		nextHop, block = splitNextHop(view.rules.family, b.evaluator.expandSet(view.rules, view.sets.Get(pathclass.GetSetID(cell))),
+			&b.block)
+	} else if b.evaluator.evaluateCell(view, ids[0], cell).Preference != 0 {
 		b.block = b.evaluator.attributes.Append(b.block[:0], true)
 		nextHop, block = b.evaluator.attributes.NextHop, b.block
 	}
@@ -200,7 +204,7 @@ func (m *Monitor) appendRun(updates []byte, b *MonitorBuffers, cell uint32, ids 
 		}
 		return updates
 	}
-	m.held.AddAll(ids)
+	m.reported.AddAll(ids)
 	b.announced = b.announced[:0]
 	for _, id := range ids {
 		b.announced = append(b.announced, index.GetPrefix(id))
@@ -216,7 +220,7 @@ func (m *Monitor) appendRun(updates []byte, b *MonitorBuffers, cell uint32, ids 
 // splitNextHop returns the next hop and the other attributes of a plain set. They may use the storage of buffer.
 func splitNextHop(family route.Family, set []byte, buffer *[]byte) (nextHop, block []byte) {
 	if family != route.IPv4 {
-		return set[:getAddressSize(family)], set[getAddressSize(family):]
+		return set[:bestpath.GetAddressSize(family)], set[bestpath.GetAddressSize(family):]
 	}
 	block = (*buffer)[:0]
 	for attribute, rest, ok := bgp.CutAttribute(set); ok; attribute, rest, ok = bgp.CutAttribute(set) {
@@ -254,20 +258,20 @@ func (in *adjRIBIn) reportReclassification(ids []uint32) {
 // reportFlush follows the deletion of all paths.
 func (in *adjRIBIn) reportFlush() {
 	for _, m := range in.monitors {
-		m.changed.AddSet(&m.held)
+		m.changed.AddSet(&m.reported)
 	}
 }
 
-// retainMonitoredIDs removes from freeIDs, and keeps for the next reclamation, the prefixes
+// excludeMonitoredIDs removes from freeIDs, and keeps for the next reclamation, the prefixes
 // whose withdrawal a Monitor has yet to report. It needs exclusive access.
-func (in *adjRIBIn) retainMonitoredIDs(freeIDs []uint32) []uint32 {
+func (in *adjRIBIn) excludeMonitoredIDs(freeIDs []uint32) []uint32 {
 	for _, m := range in.monitors {
 		freeIDs = slices.DeleteFunc(freeIDs, func(id uint32) bool {
-			isHeld := m.held.Has(id)
-			if isHeld {
+			isReported := m.reported.Has(id)
+			if isReported {
 				in.table.unused.Add(id)
 			}
-			return isHeld
+			return isReported
 		})
 	}
 	return freeIDs

@@ -7,6 +7,7 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -100,7 +101,7 @@ func describeMonitoredPaths(paths map[route.Prefix]testPath, isFiltered bool) (r
 	for prefix, path := range paths {
 		nextHop := getLinkAddress(path.port, prefix.Family, 2).AsSlice()
 		received[prefix] = formatAttributes(nextHop, path.getAttributes())
-		if path.localPreference = defaultLocalPreference; isFiltered {
+		if path.localPreference = bestpath.DefaultLocalPreference; isFiltered {
 			path.med = 7
 		}
 		if !isFiltered || !slices.Contains(listedPrefixes, prefix) {

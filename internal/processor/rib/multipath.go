@@ -3,6 +3,8 @@ package rib
 import (
 	"slices"
 
+	"nsfr/internal/processor/rib/decision"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/route"
 )
 
@@ -12,7 +14,7 @@ import (
 
 // getMembers returns none unless id is a multipath set.
 func (t *topology) getMembers(id route.PortID) []route.PortID {
-	return t.nextHops.findKey(id).GetMembers()
+	return t.nextHops.FindKey(id).GetMembers()
 }
 
 // appendBackups appends the next hops of entry other than its Port.
@@ -59,7 +61,7 @@ func (t *topology) internMembers(members []route.PortID) route.PortID {
 	if len(members) < 2 {
 		return route.NoPort
 	}
-	return t.nextHops.intern(route.NewMultipathKey(members))
+	return t.nextHops.Intern(route.NewMultipathKey(members))
 }
 
 // multipathFinder is the working memory with which a selection worker finds sets.
@@ -74,18 +76,20 @@ type multipathFinder struct {
 // findSet returns the set of the best path of result, or route.NoPort if that path is alone.
 func (f *multipathFinder) findSet(t *topology, result *rowDecision) route.PortID {
 	best := result.best
-	if t.settings.MaximumPaths < 2 || len(result.candidates) < 2 || best.isInternal || best.port == route.DiscardPort {
+	if t.settings.MaximumPaths < 2 || len(result.Candidates) < 2 || best.IsInternal || best.Port == route.DiscardPort {
 		return route.NoPort
 	}
-	f.equalPaths, f.members = f.equalPaths[:0], append(f.members[:0], best.port)
-	for index := range result.candidates {
-		if path := &result.candidates[index]; result.tiesWithBest(path) {
+	f.equalPaths, f.members = f.equalPaths[:0], append(f.members[:0], best.Port)
+	for index := range result.Candidates {
+		if path := &result.Candidates[index]; result.TiesWithBest(path, best) {
 			f.equalPaths = append(f.equalPaths, path)
 		}
 	}
-	slices.SortFunc(f.equalPaths, func(a, b *candidate) int { return countTrue(isBetterPath(b, a)) - countTrue(isBetterPath(a, b)) })
+	slices.SortFunc(f.equalPaths, func(a, b *candidate) int {
+		return hotloop.CountTrue(decision.IsBetterPath(b, a)) - hotloop.CountTrue(decision.IsBetterPath(a, b))
+	})
 	for _, path := range f.equalPaths {
-		f.addMember(t, path.port)
+		f.addMember(t, path.Port)
 	}
 	if !slices.Equal(f.members, f.lastMembers) {
 		f.lastMembers, f.lastID = append(f.lastMembers[:0], f.members...), t.internMembers(f.members)
@@ -110,23 +114,14 @@ func (f *multipathFinder) extendSet(t *topology, set, port route.PortID, added [
 	return t.internMembers(f.members)
 }
 
-// tiesWithBest reports whether path has another port than the best path, which is external, and may share its traffic.
-func (r *rowDecision) tiesWithBest(path *candidate) bool {
-	if path.isInternal || path.rank != r.best.rank || path.port == r.best.port || path.port == route.DiscardPort {
-		return false
-	}
-	r.loadKeys(classHasForeignAS, path, r.best)
-	return path.neighborAS == r.best.neighborAS && !r.losesOnMED(path)
-}
-
 // markMembers sets Multipath for the best of the candidates through each member of the installed set.
 func (d *routeDescriber) markMembers(entry route.Entry) {
 	for _, member := range d.topology.getMembers(entry.Backup) {
 		bestIndex := -1
 		for index := range d.candidates {
 			path := &d.candidates[index]
-			isInstalled := member != entry.Port || path.view.neighbor.source == entry.Source
-			if path.port == member && isInstalled && (bestIndex < 0 || isBetterPath(path, &d.candidates[bestIndex])) {
+			isInstalled := member != entry.Port || path.View.neighbor.source == entry.Source
+			if path.Port == member && isInstalled && (bestIndex < 0 || decision.IsBetterPath(path, &d.candidates[bestIndex])) {
 				bestIndex = index
 			}
 		}

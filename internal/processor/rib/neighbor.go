@@ -10,6 +10,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"nsfr/internal/config"
+	"nsfr/internal/processor/rib/export"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/route"
 )
 
@@ -20,15 +22,12 @@ type Neighbor struct {
 	address  netip.Addr
 	as       uint32
 	received [route.FamilyCount]*adjRIBIn
-	// sent holds the tables of the current stream, for GetCounters.
-	sent   [route.FamilyCount]atomic.Pointer[adjRIBOut]
-	logger *slog.Logger
+	output   *export.Neighbor
+	logger   *slog.Logger
 	// malformedLogLimit limits the log lines about malformed UPDATEs.
 	malformedLogLimit rate.Sometimes
 	// prefixWarningLimits limits those about a family that nears its prefix limit.
 	prefixWarningLimits [route.FamilyCount]rate.Sometimes
-	// absent holds the Adj-RIBs-Out from the end of a stream until the next one or Flush. exportTable.mutex guards each.
-	absent [route.FamilyCount]*adjRIBOut
 	// maximumPrefixes and maximumAttributeBytes are copies from config.
 	maximumPrefixes       atomic.Pointer[config.PrefixLimits]
 	maximumAttributeBytes atomic.Int64
@@ -43,10 +42,10 @@ type Neighbor struct {
 	// needsReset is set from when a commit or a limit deletes the routes until Open.
 	needsReset atomic.Bool
 
-	receivedUpdateCount, sentUpdateCount atomic.Uint64
-	routeChangeCount                     atomic.Uint64
-	malformedUpdateCount                 atomic.Uint64
-	lastMalformedCause                   atomic.Pointer[string]
+	receivedUpdateCount  atomic.Uint64
+	routeChangeCount     atomic.Uint64
+	malformedUpdateCount atomic.Uint64
+	lastMalformedCause   atomic.Pointer[string]
 
 	// mutex guards config and stream. It precedes RIB.access in the lock order.
 	// Only a Commit writes config.
@@ -54,7 +53,7 @@ type Neighbor struct {
 	config NeighborConfig
 	stream *Stream
 
-	importWork, exportWork workStep
+	importWork hotloop.Step
 }
 
 // AddNeighbor adds a neighbor whose Source is not in use. In a recovering RIB,
@@ -62,6 +61,7 @@ type Neighbor struct {
 func (tx *Transaction) AddNeighbor(config NeighborConfig) *Neighbor {
 	r := tx.rib
 	n := &Neighbor{rib: r, source: config.Source, address: config.Address, as: config.AS, logger: config.Logger}
+	n.output = r.exporter.NewNeighbor(n.source, n.address, n)
 	n.malformedLogLimit.Interval = malformedLogInterval
 	for family := range n.prefixWarningLimits {
 		n.prefixWarningLimits[family].Interval = prefixWarningInterval
@@ -89,7 +89,7 @@ func (tx *Transaction) Reconfigure(n *Neighbor, config NeighborConfig) {
 	if n.awaitsReset.Swap(false) {
 		n.mutex.Lock()
 		if n.stream != nil {
-			n.stream.detach()
+			n.stream.output.Detach()
 		}
 		n.mutex.Unlock()
 		tx.flushNeighbor(n)
@@ -107,7 +107,7 @@ func (s *Stream) Detach() {
 	s.neighbor.mutex.Lock()
 	defer s.neighbor.mutex.Unlock()
 	s.neighbor.needsReset.Store(true)
-	s.detach()
+	s.output.Detach()
 }
 
 // NeedsReset reports whether a commit or a limit has deleted routes of the latest session,
@@ -127,7 +127,6 @@ func (tx *Transaction) flushNeighbor(n *Neighbor) {
 // malformedLogInterval is the shortest time between two log lines about one neighbor's malformed UPDATEs.
 const malformedLogInterval = 10 * time.Second
 
-// reportMalformedUpdates counts and logs UPDATEs that were treated as withdrawals (RFC 7606 section 6).
 // setConfig applies config and the topology to everything but the Adj-RIBs-In.
 func (n *Neighbor) setConfig(config NeighborConfig) {
 	n.mutex.Lock()
@@ -136,7 +135,7 @@ func (n *Neighbor) setConfig(config NeighborConfig) {
 	n.maximumPrefixes.Store(new(config.MaximumPrefixes))
 	n.maximumAttributeBytes.Store(int64(config.MaximumAttributeBytes))
 	n.hasLinkLocalPeer.Store(isLinkScoped(n.rib.topology.Load().getPort(config.Port).Peers[route.IPv6]))
-	if n.stream != nil && !n.stream.isDetached.Load() {
+	if n.stream != nil && !n.stream.output.IsDetached() {
 		n.stream.joinGroups()
 	}
 }

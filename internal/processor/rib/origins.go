@@ -3,12 +3,10 @@ package rib
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 
-	"nsfr/internal/config"
 	"nsfr/internal/processor/prefixtree"
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/bitset"
-	"nsfr/internal/processor/rib/prefixindex"
 	"nsfr/internal/processor/rpki"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -17,107 +15,38 @@ import (
 // A path's RPKI state is a part of its list mask, so every cache of a policy's result distinguishes the states. A change
 // of the records is a commit for the prefixes that the changed records cover: their paths become unclassified and outdated.
 
-// originCache remembers what the RPKI records say about each prefix, so that they are searched once for
-// each prefix and not once for each path. Its users hold the access lock or the selection lock.
-type originCache struct {
-	index *prefixindex.Index
-	// updateMutex serializes SetRecords, in the table of the first family.
-	updateMutex sync.Mutex
-	// records is nil for none. One with another digest replaces it only under both locks, held exclusively.
-	records atomic.Pointer[rpki.Table]
-	// summaries holds an rpki.Summary or 0. It stays empty while no policy needs it.
-	summaries growingArray[atomic.Uint64, uint64, *atomic.Uint64]
-}
-
-var noRecords = new(rpki.Table)
-
-func (c *originCache) getRecords() *rpki.Table {
-	if records := c.records.Load(); records != nil {
-		return records
-	}
-	return noRecords
-}
-
-func (c *originCache) getSummaries() []atomic.Uint64 {
-	return c.summaries.get(int(c.index.GetIDLimit()))
-}
-
-// getSummary takes a result of getSummaries.
-func (c *originCache) getSummary(summaries []atomic.Uint64, id uint32) rpki.Summary {
-	summary := rpki.Summary(summaries[id].Load())
-	if summary == 0 {
-		summary = c.getRecords().Summarize(c.index.GetPrefix(id))
-		summaries[id].Store(uint64(summary))
-	}
-	return summary
-}
-
-// getState takes the summary of id. originAS may be 0 unless that needs it.
-func (c *originCache) getState(id uint32, summary rpki.Summary, originAS uint32) config.OriginState {
-	if summary.IsComplete() {
-		return summary.GetState(originAS)
-	}
-	return c.getRecords().Validate(c.index.GetPrefix(id), originAS)
-}
-
-func (c *originCache) invalidate(id uint32) {
-	if summaries := c.summaries.get(0); int(id) < len(summaries) {
-		summaries[id].Store(0)
-	}
-}
-
-// getRecordsDigest returns zero if the policy does not depend on the records.
-func (p *boundPolicy) getRecordsDigest() rpki.Digest {
-	if p.origins == nil {
-		return rpki.Digest{}
-	}
-	return p.origins.getRecords().GetDigest()
-}
-
-// getOriginTag returns a value that is equal for two prefixes only if each origin has the same state for both.
-func (p *boundPolicy) getOriginTag(id uint32) uint64 {
-	if p.origins == nil {
-		return 0
-	}
-	summary := p.origins.getSummary(p.origins.getSummaries(), id)
-	if !summary.IsComplete() {
-		return uint64(id+1) << 32 // No summary has only its first half.
-	}
-	return uint64(summary)
-}
-
 // getOriginAS takes a plain set, which need not be valid.
 func (r *importRules) getOriginAS(set []byte) uint32 {
 	if r.family == route.IPv6 {
-		set = set[min(getAddressSize(route.IPv6), len(set)):]
+		set = set[min(bestpath.GetAddressSize(route.IPv6), len(set)):]
 	}
 	return bgp.GetOriginAS(bgp.FindASPath(set), r.local.as)
 }
 
 // getStateMask returns the bits that the path of id with the plain set adds to its list mask.
 func (r *importRules) getStateMask(id uint32, set []byte) uint64 {
-	origins := r.policy.origins
+	origins := r.policy.Origins
 	if origins == nil {
 		return 0
 	}
-	return r.policy.GetStateMask(origins.getState(id, origins.getSummary(origins.getSummaries(), id), r.getOriginAS(set)))
+	return r.policy.GetStateMask(origins.GetState(id, origins.GetSummary(origins.GetSummaries(), id), r.getOriginAS(set)))
 }
 
 // classifyPaths is classifyRun for the paths of ids. It adds their RPKI states to listMasks.
 func (in *adjRIBIn) classifyPaths(
 	evaluator *pathEvaluator, setID uint32, set []byte, ids []uint32, listMasks []uint64, cells []uint32,
 ) error {
-	if origins := in.rules.policy.origins; origins != nil {
-		summaries, originAS := origins.getSummaries(), uint32(0)
+	if origins := in.rules.policy.Origins; origins != nil {
+		summaries, originAS := origins.GetSummaries(), uint32(0)
 		for position, id := range ids {
-			summary := origins.getSummary(summaries, id)
+			summary := origins.GetSummary(summaries, id)
 			if originAS == 0 && summary.NeedsOrigin() {
 				if set == nil {
 					set = evaluator.expandSet(in.rules, in.sets.Get(setID))
 				}
 				originAS = in.rules.getOriginAS(set)
 			}
-			listMasks[position] |= in.rules.policy.GetStateMask(origins.getState(id, summary, originAS))
+			listMasks[position] |= in.rules.policy.GetStateMask(origins.GetState(id, summary, originAS))
 		}
 	}
 	return in.classifyRun(evaluator, setID, set, listMasks, cells)
@@ -125,13 +54,12 @@ func (in *adjRIBIn) classifyPaths(
 
 // SetRecords replaces the RPKI records. Like Commit, it evaluates no policy.
 func (r *RIB) SetRecords(records *rpki.Table) {
-	first := &r.tables[route.IPv4].memberships.origins
-	first.updateMutex.Lock()
-	defer first.updateMutex.Unlock()
-	previous := first.getRecords()
+	r.rpkiMutex.Lock()
+	defer r.rpkiMutex.Unlock()
+	previous := r.tables[route.IPv4].policies.Origins.GetRecords()
 	if previous.GetDigest() == records.GetDigest() {
 		for _, t := range r.tables {
-			t.memberships.origins.records.Store(records)
+			t.policies.Origins.SetRecords(records)
 		}
 		return
 	}
@@ -140,14 +68,14 @@ func (r *RIB) SetRecords(records *rpki.Table) {
 		findChanges() // It takes no lock here, and the empty tables of a new RIB do not need it.
 	}
 	r.runBetweenBatches(func() {
-		r.publisher.publishMutex.Lock()
-		defer r.publisher.publishMutex.Unlock()
-		r.exporter.encoding.Lock()
-		defer r.exporter.encoding.Unlock()
+		r.exporter.PausePublication()
+		defer r.exporter.ResumePublication()
+		r.recordLock.Lock()
+		defer r.recordLock.Unlock()
 		r.access.Lock()
 		defer r.access.Unlock()
 		for _, t := range r.tables {
-			t.memberships.origins.records.Store(records)
+			t.policies.Origins.SetRecords(records)
 			t.revalidatePaths(t.findPrefixes(func(prefix route.Prefix) bool { return findChanges().HasCovering(prefix) }))
 		}
 	})
@@ -170,13 +98,13 @@ func (t *table) findPrefixes(isMatch func(route.Prefix) bool) []uint32 {
 	return slices.Concat(parts...)
 }
 
-// revalidatePaths follows a change of the records that cover ids. The caller holds the selection lock,
-// publisher.publishMutex, and the access lock exclusively.
+// revalidatePaths follows a change of the records that cover ids. The caller holds the selection lock
+// and the access lock exclusively, and has paused the publication.
 func (t *table) revalidatePaths(ids []uint32) {
 	var changed bitset.Set
 	changed.AddAll(ids)
 	for _, id := range ids {
-		t.memberships.origins.invalidate(id)
+		t.policies.Origins.Invalidate(id)
 	}
 	hasPaths := false
 	for neighbor := range t.rib.topology.Load().iterateNeighbors {
@@ -200,12 +128,12 @@ func (t *table) revalidatePaths(ids []uint32) {
 func (in *adjRIBIn) adoptRecords(changed *bitset.Set) (hasPaths bool) {
 	in.writerMutex.Lock()
 	defer in.writerMutex.Unlock()
-	if in.rules.policy.origins == nil {
+	if in.rules.policy.Origins == nil {
 		return false
 	}
 	in.excludeReaders(func() {
 		rules := *in.rules
-		rules.recordsDigest = rules.policy.getRecordsDigest()
+		rules.recordsDigest = rules.policy.GetRecordsDigest()
 		in.rules, hasPaths = &rules, in.paths.Len() > 0
 		if hasPaths {
 			in.unclassified.AddSet(changed)

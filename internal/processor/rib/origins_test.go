@@ -10,6 +10,8 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/export"
+	"nsfr/internal/processor/rib/tablecopy"
 	"nsfr/internal/processor/rpki"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -171,9 +173,9 @@ func TestPromotionKeepsValidationStates(t *testing.T) {
 func TestRulesDigestCoversTheRecords(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		reconfigureNeighbors(r.RIB, r.neighbors[:1], enableValidation)
-		getDigests := func() (digests [2]rulesDigest) {
+		getDigests := func() (digests [2]tablecopy.Digest) {
 			for index := range digests {
-				digests[index] = new(digestCache).getDigest(r.neighbors[index].received[route.IPv4].rules, "build")
+				digests[index] = r.neighbors[index].received[route.IPv4].rules.ComputeDigest("build")
 			}
 			return digests
 		}
@@ -260,7 +262,8 @@ func TestExplainExportNamesTheReason(t *testing.T) {
 		r.sessions[0].announce(t, makeNoExportPath(0), noExport)
 		r.announce(0, rejected, passed)
 		for prefix, expected := range map[route.Prefix]string{
-			rejected: ReasonExportPolicy + " 0", passed: " 1", noExport: ReasonWellKnown, makePrefix(route.IPv4, 4): ReasonNoBestPath,
+			rejected: export.ReasonExportPolicy + " 0", passed: " 1", noExport: export.ReasonWellKnown,
+			makePrefix(route.IPv4, 4): export.ReasonNoBestPath,
 		} {
 			path := r.neighbors[2].ExplainExport(prefix)
 			for _, term := range path.Terms {
@@ -268,7 +271,7 @@ func TestExplainExportNamesTheReason(t *testing.T) {
 			}
 			assertEqual(t, "the explanation of "+prefix.String(), path.Reason, expected)
 		}
-		assertEqual(t, "the reason for the source", r.neighbors[0].ExplainExport(passed).Reason, ReasonSource)
+		assertEqual(t, "the reason for the source", r.neighbors[0].ExplainExport(passed).Reason, export.ReasonSource)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/route"
 )
 
@@ -135,8 +136,8 @@ func (c *portChange) markPaths(in *adjRIBIn) {
 		if in.unclassified.Has(id) {
 			continue // Its prefix is outdated.
 		}
-		if cell != lastCell || getClassIndex(cell) == overflowClassIndex {
-			port := uint32(evaluator.getExactClass(view, id, cell).port)
+		if cell != lastCell || pathclass.GetIndex(cell) == pathclass.OverflowIndex {
+			port := uint32(evaluator.getExactClass(view, id, cell).Port)
 			lastCell, isToggled, isReordered = cell, toggled.Has(port), c.reordered.Has(port)
 		}
 		if isToggled || isReordered && hasOtherPort(c.table.states.At(id).entry) {

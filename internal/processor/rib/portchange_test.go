@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/route"
 )
 
@@ -78,8 +79,8 @@ func TestPathWithAnOverflowedClassFollowsItsNextHop(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		exits := []Port{makeIGPPort(0, 50, 32, 1), makeIGPPort(1, 60, 32, 1)}
 		r.setIGPPorts(exits...)
-		session, last := r.addLoopbackNeighbor(5), makePrefix(route.IPv4, maxClassCount)
-		for index := range maxClassCount {
+		session, last := r.addLoopbackNeighbor(5), makePrefix(route.IPv4, pathclass.MaxCount)
+		for index := range pathclass.MaxCount {
 			session.announce(t, testPath{port: 50, localPreference: uint32(1 + index)}, makePrefix(route.IPv4, index))
 		}
 		session.announce(t, testPath{port: 60, localPreference: 1000}, last)

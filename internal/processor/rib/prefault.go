@@ -50,7 +50,7 @@ func (r *RIB) prefaultPages(byteCount int) {
 
 // isFilling reports whether a recovery or a copy is in progress.
 func (t *table) isFilling() bool {
-	return t.export.isRestarting.Load() || t.index.IsPinned()
+	return t.isRestarting.Load() || t.index.IsPinned()
 }
 
 func (r *RIB) releaseSparePages() {

@@ -4,6 +4,8 @@ import (
 	"io"
 	"testing"
 
+	"nsfr/internal/processor/rib/export"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/testutil"
 	"nsfr/internal/wire/route"
 )
@@ -14,16 +16,24 @@ func TestStuckStepStaysTheOldestWhileAnotherNeighborImports(t *testing.T) {
 	parameters := SessionParameters{Families: route.NewFamilySet(route.IPv4), FourByteAS: true}
 	neighbor := r.neighbors[0]
 	stream, updates := neighbor.Open(parameters), makePath(0, 1).appendUpdates(nil, true, makePrefixes(0, 1))
+	blocked, unblocked := make(chan struct{}), make(chan struct{})
+	blockExport := func() {
+		go r.tables[route.IPv4].export.Inspect(func(export.TableStats) {
+			close(blocked)
+			<-unblocked
+		})
+		<-blocked
+	}
 	for name, test := range map[string]struct {
-		step                *workStep
+		step                *hotloop.Step
 		block, unblock, run func()
 	}{
 		"import": {&neighbor.importWork, neighbor.received[route.IPv4].writerMutex.Lock, neighbor.received[route.IPv4].writerMutex.Unlock, func() { _ = stream.Import(updates) }},
-		"export": {&neighbor.exportWork, r.tables[route.IPv4].export.mutex.Lock, r.tables[route.IPv4].export.mutex.Unlock, func() { _ = stream.Export(t.Context(), io.Discard) }},
+		"export": {&neighbor.output.Work, blockExport, func() { close(unblocked) }, func() { _ = stream.Export(t.Context(), io.Discard) }},
 	} {
 		test.block()
 		go test.run()
-		testutil.WaitUntil(t, name+" has begun", func() bool { return test.step.startTime.Load() != 0 })
+		testutil.WaitUntil(t, name+" has begun", func() bool { return test.step.GetStartTime() != 0 })
 		first, _ := r.GetOldestStep()
 		r.importUpdates(t, 1, makePath(1, 1).appendUpdates(nil, true, makePrefixes(1, 10)))
 		if second, isRunning := r.GetOldestStep(); !isRunning || second != first {
@@ -34,7 +44,7 @@ func TestStuckStepStaysTheOldestWhileAnotherNeighborImports(t *testing.T) {
 	}
 }
 
-func TestBlockedWriteIsNoStepAndKeepsItsWithdrawalUnsent(t *testing.T) {
+func TestBlockedWriteIsNoStepAndKeepsItsWithdrawalPending(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		r.announce(0, makePrefix(route.IPv4, 0))
 		waitUntilIdle()

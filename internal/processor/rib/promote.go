@@ -6,12 +6,18 @@ import (
 	"net/netip"
 	"time"
 
-	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
 )
 
 var errNotStandby = errors.New("the RIB is not a standby")
+
+// promotionTimeout is how long a standby's passes wait for an expected promotion.
+const promotionTimeout = 200 * time.Millisecond
+
+// maxFinalRecordingTime bounds the evaluation of export policies for which a promotion waits.
+const maxFinalRecordingTime = 100 * time.Millisecond
 
 // Promotion is the state with which a standby RIB becomes active.
 type Promotion struct {
@@ -20,7 +26,7 @@ type Promotion struct {
 	// Sequence is the position of the mirror, which is the base on the cards.
 	Sequence uint64
 	// Resumed holds the continued connections with their cards' watermarks. The
-	// journal must cover every change after each of them, or after the stream's OwedPrefixes.
+	// journal must cover every change after each of them, or after the stream's PendingPrefixes.
 	Resumed map[*Stream][route.FamilyCount]Watermark
 	// Restarted holds the sessions that do not continue, whose neighbors keep the routes of the previous
 	// processor. Awaited holds those of them whose paths are missing until they are resent.
@@ -78,10 +84,10 @@ func (r *RIB) Promote(promotion Promotion) {
 	defer r.configuration.Unlock()
 	for neighbor := range r.topology.Load().iterateNeighbors {
 		neighbor.mutex.Lock()
-		if _, isResumed := promotion.Resumed[neighbor.stream]; !isResumed {
+		if watermarks, isResumed := promotion.Resumed[neighbor.stream]; !isResumed {
 			neighbor.closeStream()
 		} else {
-			neighbor.stream.firstWriteSize = r.exporter.limits.maxWriteSize
+			neighbor.stream.output.PrepareResume(watermarks)
 		}
 		neighbor.mutex.Unlock()
 	}
@@ -89,7 +95,7 @@ func (r *RIB) Promote(promotion Promotion) {
 		if !r.isStandby.Load() || !r.endStandbyRole() {
 			return
 		}
-		r.selector.setInputDelay = promotion.SetInputDelay
+		r.selector.setInputDelay, r.selector.promotionEnded = promotion.SetInputDelay, make(chan struct{})
 		r.selector.resumeTime.Store(nil)
 		r.publisher.setFIB(promotion.FIB, promotion.Sequence)
 		for _, table := range r.tables {
@@ -109,44 +115,21 @@ func (r *RIB) finishPromotion() {
 	for _, table := range r.tables {
 		table.isPromoting, table.promotionPass = false, promotionPass{}
 	}
+	close(r.selector.promotionEnded)
 	r.publisher.enqueueBarrier(publication{endsPromotion: true, barrier: func() {
 		for _, table := range r.tables {
-			table.export.endSuspension()
+			table.export.EndSuspension()
 		}
-		r.publisher.wakeStreams()
+		r.exporter.WakeStreams()
 	}})
-}
-
-// isExportSuspended is for the publisher, which has no routes while a promotion suspends the tables, and resumes them all.
-func (r *RIB) isExportSuspended() bool {
-	e := &r.tables[route.IPv4].export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.isSuspended
-}
-
-// endSuspension extends each running transfer to the routes that were unknown at its
-// start. No journal shows those of them that needed no programming.
-func (e *exportTable) endSuspension() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isSuspended = false
-	for member := range e.iterateMembers {
-		if !member.holdsInheritedRoutes {
-			member.beginTransfer()
-		}
-		if failpoint.IsEnabled("lose-resumed-withdrawal") {
-			member.advertised.RetainSet(&e.present)
-		}
-	}
 }
 
 // endStandbyRole waits until the publisher has recorded every selection, and stops
 // it from recording more. It reports false if the RIB has closed.
 func (r *RIB) endStandbyRole() bool {
 	ended := make(chan struct{})
-	r.exporter.recordingDeadline.Store(new(time.Now().Add(maxFinalRecordingTime)))
-	defer r.exporter.recordingDeadline.Store(nil)
+	r.exporter.SetRecordingDeadline(new(time.Now().Add(maxFinalRecordingTime)))
+	defer r.exporter.SetRecordingDeadline(nil)
 	r.publisher.addBarrier(func() {
 		r.isStandby.Store(false)
 		close(ended)
@@ -169,7 +152,7 @@ func (t *table) promote(promotion *Promotion) {
 		}
 	}
 	t.isPromoting, t.isRecovering = true, awaitedSources.Len() > 0
-	t.export.isRestarting.Store(t.isRecovering)
+	t.isRestarting.Store(t.isRecovering)
 	t.rib.HoldWithdrawals(t.family, t.isRecovering)
 	minSequence := promotion.Sequence
 	for stream, watermarks := range promotion.Resumed {
@@ -179,38 +162,27 @@ func (t *table) promote(promotion *Promotion) {
 	}
 	unknown := t.adoptMirror(&awaitedSources, minSequence, promotion)
 
-	e := &t.export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isSuspended, e.position.sequence = true, promotion.Sequence
-	e.inheritCommit()
+	var restarted []export.RestartedNeighbor
 	for neighbor := range t.rib.topology.Load().iterateNeighbors {
 		if promotion.Restarted[neighbor][t.family] || promotion.Awaited[neighbor][t.family] {
-			t.markAdvertisedStale(neighbor)
+			restarted = append(restarted, export.RestartedNeighbor{
+				Neighbor: neighbor.output, Config: t.rib.newExportConfig(&neighbor.config),
+			})
 		}
 	}
-	for id := range unknown.All() {
-		e.setRoute(id, 0)
-	}
-	journal := journalReader{mirror: t.mirror, ids: t.mirror.listChangesAfter(minSequence), lists: map[uint64]*bitset.Sparse{}}
-	e.inherited.AddSet(unknown)
-	e.inherited.AddSet(&e.outdated)
-	e.unknown.AddSet(unknown)
-	var members []*adjRIBOut
-	for _, group := range e.groups {
-		resumed := group.inheritUnrecorded(&t.mirror.journaled, unknown)
-		for _, out := range resumed {
-			out.resume(promotion.Resumed[out.stream][t.family], t.rib.selector.trimmedSequence.Load(), unknown, promotion.FindConfig)
-		}
-		group.inheritChanges(e, resumed, &journal, unknown)
-		members = append(members, resumed...)
-	}
-	for _, id := range journal.ids {
-		e.inherited.Remove(id)
-	}
-	t.assumeChangesAdvertised(members, &journal)
+	t.export.Promote(&export.Promotion{
+		Mirror: &t.mirror.Mirror, Records: t.attributes.View, Restarted: restarted,
+		Sequence: promotion.Sequence, MinSequence: minSequence, JournalStart: t.rib.selector.trimmedSequence.Load(),
+		Unknown: unknown, PostponedChanges: &t.promotionPass.postponedChanges,
+		FindConfig: func(neighbor netip.Addr, revision uint64) *export.Config {
+			if config := promotion.FindConfig(neighbor, revision); config != nil {
+				return t.rib.newExportConfig(config)
+			}
+			return nil
+		},
+	})
 	t.inheritedEntries.Release()
-	t.inheritedEntries, t.mirror = t.mirror.entries, nil
+	t.inheritedEntries, t.mirror = t.mirror.Entries, nil
 }
 
 // adoptMirror gives each differing prefix its mirrored entry, and schedules its
@@ -218,6 +190,9 @@ func (t *table) promote(promotion *Promotion) {
 // them is published when it is selected or resolved, even if it has no route.
 func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64, promotion *Promotion) (unknown *bitset.Set) {
 	t.updateMirror()
+	if len(promotion.Resumed) > 0 {
+		t.inheritCommitWork()
+	}
 	unresolved := t.findEntriesWithoutPath(awaitedSources)
 	t.mirror.differing.AddSet(unresolved)
 	suspect := t.findSuspectPrefixes(promotion)
@@ -227,15 +202,15 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64, prom
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id := range t.mirror.differing.All() {
-		state, mirrored := *t.states.At(id), t.mirror.entries.At(id)
+		state, mirrored := *t.states.At(id), t.mirror.Entries.At(id)
 		if unresolved.Has(id) {
 			unknown.Add(id)
-			t.loadEntry(id, mirrored.entry)
+			t.loadEntry(id, mirrored.Entry)
 			continue
 		}
-		state.entry = mirrored.entry
+		state.entry = mirrored.Entry
 		mayFreeze := suspect.Has(id) && state.attributeID != 0 // A frozen route must not be advertised.
-		if mayFreeze || !mirrored.hasAttributes(getFingerprint(&t.attributes.View, state.attributeID)) {
+		if mayFreeze || !mirrored.HasAttributes(t.getFingerprint(state.attributeID)) {
 			unknown.Add(id)
 			state.attributeID, state.flags = 0, state.flags|flagInherited
 		}
@@ -248,77 +223,5 @@ func (t *table) adoptMirror(awaitedSources *bitset.Set, minSequence uint64, prom
 // matchesMirror reports whether a prefix that was unresolved or inherited has the
 // attributes that it had in the mirror. The caller holds t.mutex.
 func (t *table) matchesMirror(id uint32) bool {
-	return int(id) < t.inheritedEntries.Len() && t.inheritedEntries.At(id).hasAttributes(getFingerprint(&t.attributes.View, t.states.At(id).attributeID))
-}
-
-// inheritChanges schedules, for each of resumed, the prefixes that changed after its
-// watermark. Those of unknown are left to their selection.
-func (g *updateGroup) inheritChanges(e *exportTable, resumed []*adjRIBOut, journal *journalReader, unknown *bitset.Set) {
-	if len(resumed) == 0 {
-		return
-	}
-	var maxSequence uint64
-	for _, out := range resumed {
-		maxSequence = max(maxSequence, out.progress.watermark.Sequence)
-	}
-	common := journal.getChangesAfter(maxSequence)
-	for id := range common.All() {
-		if priority := priorityBulk; !unknown.Has(id) {
-			if !e.present.Has(id) {
-				priority = priorityUrgent
-			}
-			g.pending[priority].extend(exportPosition{e.position.version, maxSequence}).Add(id)
-		}
-	}
-	// A crash during a publication leaves many members with the same earlier watermark.
-	earlierChanges := map[uint64]*bitset.Sparse{maxSequence: {}}
-	for _, out := range resumed {
-		sequence := out.progress.watermark.Sequence
-		if earlierChanges[sequence] == nil {
-			earlierChanges[sequence] = journal.listChangesBetween(sequence, maxSequence, unknown)
-		}
-		switch changes, since := earlierChanges[sequence], (exportPosition{e.position.version, sequence}); {
-		case changes.IsEmpty():
-		case len(journal.ids) <= maxReroutedCount:
-			out.backlogs[priorityUrgent].extend(since).AddSparse(changes)
-		default: // The latest changes overtake these.
-			var prefixes bitset.Set
-			prefixes.AddSparse(changes)
-			out.scheduleEarlierRoutes(&prefixes, since)
-			e.reexportVersion = e.position.version + 1
-		}
-	}
-}
-
-// journalReader lists the changes after each distinct watermark once. Concurrent
-// calls may ask only for sequences that it has listed.
-type journalReader struct {
-	mirror *mirror
-	// ids holds the changes after the lowest watermark, in ascending order.
-	ids   []uint32
-	lists map[uint64]*bitset.Sparse
-}
-
-// listChangesBetween returns the prefixes, other than excluded, whose last change is after first and at most last.
-func (j *journalReader) listChangesBetween(first, last uint64, excluded *bitset.Set) *bitset.Sparse {
-	changes := new(bitset.Sparse)
-	for id := range j.getChangesAfter(first).All() {
-		if !excluded.Has(id) && !j.mirror.isChangedAfter(id, last) {
-			changes.Append(id)
-		}
-	}
-	return changes
-}
-
-func (j *journalReader) getChangesAfter(sequence uint64) *bitset.Sparse {
-	if j.lists[sequence] == nil {
-		list := new(bitset.Sparse)
-		for _, id := range j.ids {
-			if j.mirror.isChangedAfter(id, sequence) {
-				list.Append(id)
-			}
-		}
-		j.lists[sequence] = list
-	}
-	return j.lists[sequence]
+	return int(id) < t.inheritedEntries.Len() && t.inheritedEntries.At(id).HasAttributes(t.getFingerprint(t.states.At(id).attributeID))
 }

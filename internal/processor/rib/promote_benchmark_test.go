@@ -63,8 +63,8 @@ func BenchmarkPromote(b *testing.B) {
 		for neighbor := range r.topology.Load().iterateNeighbors {
 			watermark := Watermark{Sequence: mirrorSequence - 1 - uint64(neighbor.source%2)}
 			watermarks := [...]Watermark{watermark, watermark}
-			for family, out := range neighbor.stream.sent {
-				watermarks[family].Export = out.progress.exportHash
+			for family, assumed := range neighbor.stream.AssumeLateWatermarks(0, 0) {
+				watermarks[family].Export = assumed.Export
 			}
 			promotion.Resumed[neighbor.stream] = watermarks
 		}

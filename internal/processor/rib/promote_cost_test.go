@@ -6,12 +6,13 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/route"
 )
 
 // In measurePromotion, changedPrefixCount prefixes lose their best path during the outage. The
-// crash interrupts the export of unsentPrefixCount others, which half of the neighbors have been sent.
-const changedPrefixCount, unsentPrefixCount = 1000, 300
+// crash interrupts the export of pendingPrefixCount others, which half of the neighbors have been sent.
+const changedPrefixCount, pendingPrefixCount = 1000, 300
 
 // promotionCost is the work from PreparePromotion until every stream has written its changes.
 type promotionCost struct {
@@ -26,7 +27,7 @@ func (w *discardingWriter) Write(data []byte) (int, error) {
 }
 
 func (w *discardingWriter) WriteWithWatermarks(data []byte, _ [route.FamilyCount]Watermark) error {
-	w.writeCount += countTrue(len(data) > 0)
+	w.writeCount += hotloop.CountTrue(len(data) > 0)
 	return nil
 }
 
@@ -69,7 +70,7 @@ func prepareTakeover(t *testing.T, neighborCount int, prefixes []route.Prefix) (
 		session.receiver.setBlocked(true)
 	}
 	for _, member := range []*pairMember{active, standby} {
-		member.sessions[0].announce(t, makePath(0, 1), makePrefixes(len(prefixes), unsentPrefixCount)...)
+		member.sessions[0].announce(t, makePath(0, 1), makePrefixes(len(prefixes), pendingPrefixCount)...)
 	}
 	waitUntilIdle()
 	for _, batch := range fib.getBatches()[sequence:] {
@@ -91,8 +92,8 @@ func (m *pairMember) countWork() promotionCost {
 	runtime.ReadMemStats(&statistics)
 	return promotionCost{
 		passCount:          int(m.selector.passCount.Load()),
-		batchCount:         int(m.exporter.batchCount.Load()),
-		encodedPrefixCount: int(m.exporter.encodedPrefixCount.Load()),
+		batchCount:         int(m.exporter.GetBatchCount()),
+		encodedPrefixCount: int(m.exporter.GetEncodedPrefixCount()),
 		allocationCount:    int(statistics.Mallocs),
 	}
 }
@@ -153,7 +154,7 @@ func TestPromotionCostsOnePassOneEncodingAndOneWriteForEachNeighbor(t *testing.T
 	for _, cost := range []promotionCost{small, wide, large} {
 		assertAtMost(t, "pass count", cost.passCount, 1)
 		assertAtMost(t, "batch count", cost.batchCount, 2)
-		assertEqual(t, "encoded prefix count", cost.encodedPrefixCount, changedPrefixCount+unsentPrefixCount)
+		assertEqual(t, "encoded prefix count", cost.encodedPrefixCount, changedPrefixCount+pendingPrefixCount)
 	}
 	assertEqual(t, "write count", wide.writeCount, manyNeighborCount)
 	const addedNeighborCount = manyNeighborCount - fewNeighborCount
@@ -169,11 +170,11 @@ func TestPromotionEncodesButSendsNothingBeforeTheCardsHaveInstalledIt(t *testing
 			r.fib.setBlocked(true)
 			s.PreparePromotion()
 			s.sessions[0].withdraw(t, prefixes...)
-			initialCount = s.exporter.encodedPrefixCount.Load()
+			initialCount = s.exporter.GetEncodedPrefixCount()
 		}
 		r.promote(s)
 		r.assertSent(0, 0)
-		assertEqual(t, "encoded prefix count", int(s.exporter.encodedPrefixCount.Load()-initialCount), len(prefixes))
+		assertEqual(t, "encoded prefix count", int(s.exporter.GetEncodedPrefixCount()-initialCount), len(prefixes))
 		r.fib.setBlocked(false)
 		r.assertSent(len(prefixes), 0)
 	})

@@ -283,32 +283,6 @@ func TestWatermarkShowsRefreshBeforeItsFirstMessage(t *testing.T) {
 	})
 }
 
-func TestWatermarkAdvancesWhileASetNeverEmpties(t *testing.T) {
-	r := New(Options{FIB: discardFIB{}})
-	defer r.Close()
-	const batchSize, prefixCount = 1000, 3000
-	attributeIDs := &r.tables[route.IPv4].export.attributeIDs
-	attributeIDs.Grow(prefixCount)
-	var dirty dirtySet
-	lastSentVersions := make([]uint64, prefixCount)
-	const batchCount = 4 * partCount
-	for version := range uint64(batchCount) {
-		// Each prefix changes before each batch, and moves to another part.
-		dirty.extend(exportPosition{version: version}).AddAllBelow(prefixCount)
-		for id := range uint32(prefixCount) {
-			*attributeIDs.At(id) = 1 + id*uint32(version+1)%4096
-		}
-		for _, id := range dirty.appendNextBatch(nil, attributeIDs, exportPosition{version: version + 1}, batchSize) {
-			dirty.Remove(id)
-			lastSentVersions[id] = version + 1
-		}
-		if oldest := slices.Min(lastSentVersions); dirty.since.version > oldest {
-			t.Fatalf("since is %d, but a prefix was last taken at %d", dirty.since.version, oldest)
-		}
-	}
-	assertEqual(t, "since has advanced", dirty.since.version > 0, true)
-}
-
 // failedFIB belongs to an epoch that has ended.
 type failedFIB struct{ discardFIB }
 

@@ -12,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -30,6 +31,8 @@ type simulationOptions struct {
 	hasNonstopRouting bool
 	// hasSmallLimits makes small tables split batches and writes, and overflow queues.
 	hasSmallLimits bool
+	// hasReflectedPaths makes most neighbors internal, and most of their paths copies of a few.
+	hasReflectedPaths bool
 }
 
 // simulation applies the same random operations to a RIB and to the model.
@@ -70,12 +73,19 @@ var simulatedOperations = map[string]func(s *simulation, neighborIndex int){
 	"verify":             func(s *simulation, _ int) { s.verify() },
 }
 
-func TestRIBMatchesModel(t *testing.T) {
+func TestRIBMatchesModel(t *testing.T) { checkRIBAgainstModel(t, false) }
+
+func TestReflectedPathsMatchModel(t *testing.T) { checkRIBAgainstModel(t, true) }
+
+func checkRIBAgainstModel(t *testing.T, hasReflectedPaths bool) {
 	names := slices.Sorted(maps.Keys(simulatedOperations))
 	names = append(names, slices.Repeat([]string{"import", "importConcurrently", "wait"}, 3)...)
 	rapid.Check(t, func(t *rapid.T) {
 		seed := rapid.Uint64().Draw(t, "seed")
-		options := simulationOptions{simulatedPrefixCount, rapid.Bool().Draw(t, "hasRegularPaths"), rapid.Bool().Draw(t, "hasNonstopRouting"), rapid.Bool().Draw(t, "hasSmallLimits")}
+		options := simulationOptions{
+			simulatedPrefixCount, rapid.Bool().Draw(t, "hasRegularPaths"), rapid.Bool().Draw(t, "hasNonstopRouting"),
+			rapid.Bool().Draw(t, "hasSmallLimits"), hasReflectedPaths,
+		}
 		operations := rapid.SliceOfN(rapid.SampledFrom(names), 20, 80).Draw(t, "operations")
 		rapid.SyncTest(t, func(t *rapid.T) {
 			s := newSimulation(t, seed, options)
@@ -142,6 +152,9 @@ func (s *simulation) drawNeighbor(index int) *modelNeighbor {
 	if s.hasRegularPaths {
 		neighbor.config.AS = 100 + uint32(index)
 	}
+	if s.hasReflectedPaths && s.random.IntN(3) > 0 {
+		neighbor.config.AS = localAS
+	}
 	s.drawPeering(neighbor)
 	return neighbor
 }
@@ -192,6 +205,10 @@ func (s *simulation) drawPath(config *NeighborConfig) testPath {
 	if s.random.IntN(20) == 0 {
 		path.asPath = slices.Repeat([]uint32{firstAS}, 250)
 	}
+	if s.hasReflectedPaths && config.AS == localAS && s.random.IntN(8) > 0 {
+		path.port, path.asPath, path.origin, path.med, path.localPreference = s.ports[0].ID, []uint32{1}, 0, 0, 150
+		path.communities = drawList(drawRarely(0, testCommunity, bgp.CommunityNoExport))
+	}
 	return path
 }
 
@@ -203,7 +220,9 @@ func (s *simulation) newRIB(options Options) *RIB {
 	options.Settings = s.getSettings()
 	r := New(options)
 	if s.hasSmallLimits {
-		r.exporter.limits = exportLimits{batchSize: 4, smallBatchSize: 2, maxBatchBytes: 120, minLagSize: 2000, minWriteSize: 50, maxWriteSize: 200}
+		r.exporter.Limits = export.Limits{
+			BatchSize: 4, SmallBatchSize: 2, MaxBatchBytes: 120, MinLagSize: 2000, MinWriteSize: 50, MaxWriteSize: 200,
+		}
 	}
 	return r
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib/export"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/route"
 )
 
@@ -20,13 +22,10 @@ type publisher struct {
 	// tracksSequences is set once every published change has its own FIB sequence
 	// number, which watermarks require.
 	tracksSequences atomic.Bool
-	work            workStep
+	work            hotloop.Step
 	// busyTime was spent on routeCount routes since takeRouteCost. Only run's goroutine uses them.
 	busyTime   time.Duration
 	routeCount int
-
-	// publishMutex is held during a publication, so that a commit changes the rules only between two.
-	publishMutex sync.Mutex
 
 	// programMutex serializes FIB.Program and guards this group.
 	programMutex sync.Mutex
@@ -48,61 +47,12 @@ type publisher struct {
 type publication struct {
 	sequence uint64
 	table    *table
-	routes   []publishedRoute
+	routes   []export.Route
 	barrier  func()
 	// isBackground is set for the routes of a round of a long pass.
 	isBackground bool
 	// endsPromotion is set for the barrier that follows the first pass of a promotion.
 	endsPromotion bool
-}
-
-type publishedRoute struct {
-	id, attributeID uint32
-	// previousID is the attribute ID that it replaces, if both are of one source.
-	previousID uint32
-	// configVersion is that of the selection, or 0 if the route has none.
-	configVersion  uint32
-	previousSource route.SourceID
-	flags          routeFlags
-}
-
-type routeFlags uint16
-
-const (
-	// routeIsUrgent selects priorityUrgent.
-	routeIsUrgent routeFlags = 1 << iota
-	// routeIsDisplaced marks a prefix that lost the route it had at the crash.
-	routeIsDisplaced
-	// routeIsExpired marks a prefix that the cards removed at a deadline.
-	routeIsExpired
-	// routeMatchesMirror marks the first route of a prefix after a promotion, if it
-	// has the attributes that the previous processor installed.
-	routeMatchesMirror
-	// routeIsUnchanged marks an outdated prefix whose selection has kept its attribute ID.
-	routeIsUnchanged
-	// routeIsPaced marks a route of a step of the reselector.
-	routeIsPaced
-	// routeIsResolved marks the first route of an entry that was unresolved.
-	routeIsResolved
-	// routeIsExpress marks a withdrawal that may overtake other urgent changes.
-	routeIsExpress
-	// routeHasNoReplacement marks the removal of an entry from the cards that had no other path.
-	routeHasNoReplacement
-	// routeIsChange marks a route that overtakes a re-export, and routeIsReclassified one of which a commit has
-	// changed only the attributes.
-	routeIsChange
-	routeIsReclassified
-)
-
-func (f routeFlags) has(flag routeFlags) bool {
-	return f&flag != 0
-}
-
-func (p *publishedRoute) getPriority() priority {
-	if p.flags.has(routeIsUrgent) {
-		return priorityUrgent
-	}
-	return priorityBulk
 }
 
 // standbyFIB stands in for the cards until a promotion.
@@ -116,7 +66,8 @@ func (p *publisher) setFIB(fib FIB, sequence uint64) {
 	defer p.programMutex.Unlock()
 	p.queueMutex.Lock()
 	defer p.queueMutex.Unlock()
-	if p.fib, p.lastSequence = fib, sequence; p.cancelWait != nil {
+	p.fib, p.lastSequence = fib, sequence
+	if p.cancelWait != nil {
 		p.cancelWait()
 	}
 }
@@ -147,7 +98,7 @@ func (p *publisher) waitForCards(ctx context.Context, sequence uint64) error {
 }
 
 // program sends changes, which it may overwrite, to the cards, and publishes routes behind them.
-func (p *publisher) program(t *table, changes []route.Change, routes []publishedRoute) {
+func (p *publisher) program(t *table, changes []route.Change, routes []export.Route) {
 	p.programMutex.Lock()
 	defer p.programMutex.Unlock()
 	if len(changes) > 0 {
@@ -156,7 +107,7 @@ func (p *publisher) program(t *table, changes []route.Change, routes []published
 	p.sharesSequence = p.sharesSequence || len(routes) > 0 && !p.tracksSequences.Load()
 	// Watermarks also pass the changes that neighbors do not see.
 	if len(routes) > 0 || len(changes) > 0 && t.rib.topology.Load().settings.NonstopRouting {
-		p.enqueue(publication{sequence: p.lastSequence, table: t, routes: routes, isBackground: t.urgent.isInRound()})
+		p.enqueue(publication{sequence: p.lastSequence, table: t, routes: routes, isBackground: t.urgent.IsInRound()})
 	}
 }
 
@@ -214,14 +165,14 @@ func (p *publisher) run(ctx context.Context) {
 		}
 		passCount = p.rib.selector.passCount.Load() - passCount
 		var timerDelay time.Duration
-		deadline := time.Now().Add(max(p.rib.pacer.getPublishInterval(start)-time.Since(start), 0))
+		deadline := time.Now().Add(max(p.rib.pacer.GetPublishInterval(start)-time.Since(start), 0))
 		select {
 		case <-ctx.Done():
 		case <-p.expedite:
 		case <-time.After(time.Until(deadline)):
 			timerDelay = time.Since(deadline)
 		}
-		p.rib.pacer.recordPublication(passCount, timerDelay, time.Now())
+		p.rib.pacer.RecordPublication(passCount, timerDelay, time.Now())
 	}
 }
 
@@ -233,7 +184,7 @@ func (p *publisher) publishQueue(ctx context.Context) error {
 	}
 	switch {
 	case len(queue) == 0:
-	case p.rib.isExportSuspended():
+	case p.rib.exporter.IsSuspended():
 		if err := p.publishWhileSuspended(ctx, queue); err != nil {
 			return err
 		}
@@ -245,11 +196,12 @@ func (p *publisher) publishQueue(ctx context.Context) error {
 		p.publishRoutes(queue)
 	}
 	if p.rib.isStandby.Load() {
-		p.rib.recordExports(ctx)
+		p.rib.exporter.RecordExports(ctx, p.rib.iterateOutputs)
 	}
 	p.busyTime += time.Since(start)
 	for _, item := range queue {
-		if p.routeCount += len(item.routes); item.barrier != nil {
+		p.routeCount += len(item.routes)
+		if item.barrier != nil {
 			item.barrier()
 		}
 	}
@@ -266,8 +218,7 @@ func (p *publisher) publishWhileSuspended(ctx context.Context, queue []publicati
 	p.publishRoutes(queue)
 	if last.endsPromotion {
 		for _, table := range p.rib.tables {
-			table.expediteInheritedChanges()
-			table.encodeSmallBatches()
+			table.export.PrepareFirstWrite()
 		}
 	}
 	if !slices.ContainsFunc(queue, func(item publication) bool { return item.barrier != nil }) {
@@ -284,39 +235,18 @@ func (p *publisher) takeRouteCost() time.Duration {
 }
 
 func (p *publisher) publishRoutes(queue []publication) {
-	p.work.begin()
-	defer p.work.end()
+	p.work.Begin()
+	defer p.work.End()
 	for _, table := range p.rib.tables {
-		table.publish(table.collectRoutes(queue), queue[0].sequence, queue[len(queue)-1].sequence)
-		table.classifyPendingRoutes(queue)
-	}
-	if slices.ContainsFunc(queue, func(item publication) bool { return item.table != nil }) && !p.rib.isExportSuspended() {
-		p.wakeStreams()
-	}
-}
-
-// classifyPendingRoutes lets the changes that have overtaken a long pass overtake its export too.
-func (t *table) classifyPendingRoutes(queue []publication) {
-	t.export.mutex.Lock()
-	defer t.export.mutex.Unlock()
-	for _, item := range queue {
-		if item.table != t {
-			continue
-		}
-		for _, group := range t.export.groups {
-			for priority := range priorityCount {
-				group.pending[priority].classifyRoutes(item.routes, item.isBackground)
+		var selections []export.Selection
+		for _, item := range queue {
+			if item.table == table {
+				selections = append(selections, export.Selection{Routes: item.routes, IsBackground: item.isBackground})
 			}
 		}
+		table.export.Publish(selections, queue[0].sequence, queue[len(queue)-1].sequence)
 	}
-}
-
-// wakeStreams follows the publication of both families, so that a stream makes one write.
-func (p *publisher) wakeStreams() {
-	for _, table := range p.rib.tables {
-		table.encodeSmallBatches()
-	}
-	for _, table := range p.rib.tables {
-		table.export.wakeMembers()
+	if slices.ContainsFunc(queue, func(item publication) bool { return item.table != nil }) && !p.rib.exporter.IsSuspended() {
+		p.rib.exporter.WakeStreams()
 	}
 }

@@ -7,7 +7,10 @@ import (
 	"slices"
 
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/bestpath"
+	"nsfr/internal/processor/rib/decision"
 	"nsfr/internal/processor/rib/intern"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/route"
 )
 
@@ -43,7 +46,7 @@ func (t *topology) getNames(source route.SourceID, port route.PortID) (names Nam
 	if supplier := t.getSupplyingPort(port); int(supplier) < len(t.portNames) {
 		names.PortName = t.portNames[supplier]
 	}
-	if key := t.nextHops.findKey(port); key.GetBasePort() != route.NoPort {
+	if key := t.nextHops.FindKey(port); key.GetBasePort() != route.NoPort {
 		names.PortName = key.FormatAttached(names.PortName)
 	}
 	return names
@@ -208,7 +211,9 @@ func (d *routeDescriber) describeSourcePath(t *table, id uint32, source route.So
 	if isCandidate {
 		d.paths[0].Best, d.paths[0].Backup, d.paths[0].Multipath = isInstalled, isBackup, isMember
 	}
-	return Route{Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: isInstalled && state.flags.has(flagUnresolved), Paths: d.paths}
+	return Route{
+		Prefix: t.index.GetPrefix(id), Entry: state.entry, Unresolved: isInstalled && state.flags.has(flagUnresolved), Paths: d.paths,
+	}
 }
 
 func (d *routeDescriber) describeRoute(t *table, id uint32) Route {
@@ -250,7 +255,7 @@ func (d *routeDescriber) prefetchPaths(id uint32) {
 	for _, prefetch := range [...]func(*intern.View, uint32){(*intern.View).PrefetchDescriptor, (*intern.View).PrefetchString} {
 		visitTables(func(in *adjRIBIn) {
 			if cell := in.paths.Get(id); cell != 0 {
-				prefetch(&in.view.sets, getSetID(cell))
+				prefetch(&in.view.sets, pathclass.GetSetID(cell))
 			}
 		})
 	}
@@ -258,7 +263,7 @@ func (d *routeDescriber) prefetchPaths(id uint32) {
 
 func (d *routeDescriber) addLocalPath(port route.PortID) {
 	path := Path{Source: route.LocalSource, Port: port, Best: d.topology.isPortUp(port, d.family)}
-	path.Attributes = newLocalAttributes(d.family).Append(nil, true)
+	path.Attributes = bestpath.NewLocalAttributes(d.family).Append(nil, true)
 	if !path.Best {
 		path.Reason = ReasonNextHop
 	}
@@ -280,7 +285,7 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 	d.blocks = attributes.Append(d.blocks, true)
 	path := Path{
 		Source:     in.neighbor.source,
-		Port:       class.port,
+		Port:       class.Port,
 		Stale:      in.isStale(id),
 		Attributes: slices.Clip(d.blocks[start:]),
 	}
@@ -289,12 +294,14 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 		path.Terms = d.evaluator.policy.ListMatchedTerms()
 	}
 	switch {
-	case class.preference == 0:
+	case class.Preference == 0:
 		path.Reason = d.evaluator.rejection
-	case !d.topology.isPathReachable(view, class.port):
+	case !d.topology.isPathReachable(view, class.Port):
 		path.Reason = ReasonNextHop
 	default:
-		d.candidates = append(d.candidates, candidate{decisionKey: newDecisionKey(view, attributes), view: view, port: class.port})
+		d.candidates = append(d.candidates, candidate{
+			Key: decision.NewKey(view.regularKey, attributes), View: view, Port: class.Port, IsAboutToExpire: in.isAboutToExpire(id),
+		})
 		d.pathIndexes = append(d.pathIndexes, len(d.paths))
 	}
 	d.paths = append(d.paths, path)
@@ -302,16 +309,18 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 
 // explainDecision sets Best, Backup and Reason of the selectable BGP paths.
 func (d *routeDescriber) explainDecision(state *prefixState) {
-	process := decision{candidates: d.candidates, excludedPort: state.entry.Port, alwaysCompareMED: d.topology.settings.AlwaysCompareMED}
-	backup := process.selectBest()
-	process.excludedPort = route.NoPort
-	best := process.selectBest()
+	process := decisionProcess{
+		Candidates: d.candidates, ExcludedPort: state.entry.Port, AlwaysCompareMED: d.topology.settings.AlwaysCompareMED,
+	}
+	backup := process.SelectBest()
+	process.ExcludedPort = route.NoPort
+	best := process.SelectBest()
 	// A pin whose path is gone ends at the next selection.
-	isPinned := state.flags.has(flagPinned) &&
-		(state.flags.has(flagUnresolved) || slices.ContainsFunc(d.pathIndexes, func(index int) bool { return d.paths[index].Source == state.entry.Source }))
+	isInstalled := func(index int) bool { return d.paths[index].Source == state.entry.Source }
+	isPinned := state.flags.has(flagPinned) && (state.flags.has(flagUnresolved) || slices.ContainsFunc(d.pathIndexes, isInstalled))
 	for index, pathIndex := range d.pathIndexes {
 		path, current := &d.paths[pathIndex], &d.candidates[index]
-		path.Backup = current == backup && current.port == state.entry.Backup
+		path.Backup = current == backup && current.Port == state.entry.Backup
 		switch {
 		case d.topology.isPortUp(state.localPort, d.family):
 			path.Reason = ReasonLocalRoute
@@ -320,7 +329,7 @@ func (d *routeDescriber) explainDecision(state *prefixState) {
 		case isPinned || current == best:
 			path.Best = true
 		default:
-			path.Reason = process.explainLoss(current, best)
+			path.Reason = process.ExplainLoss(current, best)
 		}
 	}
 }

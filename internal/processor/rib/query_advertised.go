@@ -3,9 +3,8 @@ package rib
 import (
 	"context"
 	"iter"
-	"net/netip"
 
-	"nsfr/internal/wire/bgp"
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
 )
 
@@ -17,13 +16,15 @@ func (n *Neighbor) WalkAdvertised(family route.Family) iter.Seq[Route] {
 }
 
 func (n *Neighbor) newAdvertisedLookup() lookupFunc {
-	e, isKnown := new(encoder), true
+	finder, isKnown := new(export.RouteFinder), true
 	describe := func(t *table, id uint32) (described Route) {
-		if out := n.sent[t.family].Load(); out != nil {
-			described.Prefix = t.index.GetPrefix(id)
-			attributeID, rules, nextHop, isRouteKnown := out.findSentRoute(id)
-			isKnown, e.rules = isRouteKnown, rules
-			described.Paths = e.encodePath(t, id, attributeID, nextHop, n.source)
+		var sent export.SentRoute
+		sent, isKnown = finder.Find(n.output, t.family, id)
+		if sent.Source != route.NoSource {
+			path := Path{
+				Source: sent.Source, NextHop: sent.NextHop, Port: t.copyState(id).entry.Port, Best: true, Attributes: sent.Attributes,
+			}
+			described = Route{Prefix: t.index.GetPrefix(id), Paths: []Path{path}}
 		}
 		if !isKnown {
 			t.markDirty(id)
@@ -31,8 +32,8 @@ func (n *Neighbor) newAdvertisedLookup() lookupFunc {
 		return described
 	}
 	lookup := func(prefix route.Prefix) (Route, bool) {
-		n.rib.exporter.encoding.RLock()
-		defer n.rib.exporter.encoding.RUnlock()
+		n.rib.recordLock.RLock()
+		defer n.rib.recordLock.RUnlock()
 		isKnown = true
 		return n.rib.lookup(prefix, describe)
 	}
@@ -45,70 +46,8 @@ func (n *Neighbor) newAdvertisedLookup() lookupFunc {
 	}
 }
 
-// findSentRoute returns the published route of id, or 0, with the rules and the next hop that apply to it.
-// It reports false if the prefix is outdated, and the neighbor may hold another route or needs the next one.
-func (out *adjRIBOut) findSentRoute(id uint32) (attributeID uint32, rules *exportRules, nextHop []byte, isKnown bool) {
-	e := &out.table.export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if out.group == nil {
-		return 0, nil, nil, true
-	}
-	if e.outdated.Has(id) && (out.postponed[priorityUrgent].Has(id) || out.postponed[priorityBulk].Has(id) || e.inherited.Has(id)) {
-		return 0, nil, nil, false
-	}
-	rules, _ = out.unchecked.findSentRules(id, out.group.rules, exportPosition{})
-	return *e.attributeIDs.At(id), rules, out.nextHop, true
-}
-
-// encodePath encodes a batch of one prefix, because an Adj-RIB-Out stores no
-// attributes. It returns nil if receiver does not get the prefix.
-func (e *encoder) encodePath(t *table, id, attributeID uint32, field []byte, receiver route.SourceID) []Path {
-	if attributeID == 0 {
-		return nil
-	}
-	e.batch, e.ids, e.attributeIDs = new(exportBatch), append(e.ids[:0], id), append(e.attributeIDs[:0], attributeID)
-	e.encodeBatch(t)
-	message := e.batch.messages[1]
-	if message.source == route.NoSource || message.source == receiver {
-		return nil
-	}
-	if !message.needsNextHop {
-		field = e.batch.data[bgp.GetNextHopOffset(t.family):]
-	}
-	nextHop, _ := netip.AddrFromSlice(field[:getAddressSize(t.family)])
-	// The block has two-byte AS numbers for a neighbor that needs them.
-	parser := bgp.Parser{FourByteAS: e.rules.key.hasFourByteAS}
-	if parser.ParseAttributes(e.block, false, &e.attributes) != nil {
-		return nil
-	}
-	return []Path{{Source: message.source, NextHop: nextHop, Port: t.copyState(id).entry.Port, Best: true, Attributes: e.attributes.Append(nil, true)}}
-}
-
-// HasUnknownAdvertisements reports whether the neighbor may hold routes of the previous processor that
-// WalkAdvertised omits until their sources have resent them, or until the full selection.
-func (n *Neighbor) HasUnknownAdvertisements() bool {
-	for family := range n.sent {
-		if out := n.sent[family].Load(); out != nil && out.hasUnknownAdvertisements() {
-			return true
-		}
-	}
-	return false
-}
-
-func (out *adjRIBOut) hasUnknownAdvertisements() bool {
-	e, source := &out.table.export, out.stream.neighbor.source
-	hasUnresolvedRoutes := out.table.hasUnresolvedRoutes(source)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if hasUnresolvedRoutes && (out.holdsStaleRoutes || out.isResumed) {
-		return true
-	}
-	return out.group != nil && len(out.group.filters) > 0
-}
-
 // hasUnresolvedRoutes reports whether the cards may hold an entry, of another source than
-// receiver, whose attributes the exportTable lacks.
+// receiver, whose attributes the export.Table lacks.
 func (t *table) hasUnresolvedRoutes(receiver route.SourceID) bool {
 	if t.rib.selector.isLoading.Load() {
 		return true
@@ -117,7 +56,7 @@ func (t *table) hasUnresolvedRoutes(receiver route.SourceID) bool {
 		return true
 	}
 	for published := range t.iterateUnpublished {
-		if published.flags.has(routeIsResolved) && published.previousSource != receiver {
+		if published.Flags.Has(export.RouteIsResolved) && published.PreviousSource != receiver {
 			return true
 		}
 	}
@@ -127,12 +66,11 @@ func (t *table) hasUnresolvedRoutes(receiver route.SourceID) bool {
 // WatchExport returns a function that reports whether a stream has opened or closed since.
 // WalkAdvertised yields nothing while there is none, so it may then have skipped routes.
 func (n *Neighbor) WatchExport() (hasChanged func() bool) {
-	loadSent := func() (sent [route.FamilyCount]*adjRIBOut) {
-		for family := range sent {
-			sent[family] = n.sent[family].Load()
-		}
-		return sent
-	}
-	initial := loadSent()
-	return func() bool { return loadSent() != initial }
+	return n.output.WatchStreams()
+}
+
+// HasUnknownAdvertisements reports whether the neighbor may hold routes of the previous processor that
+// WalkAdvertised omits until their sources have resent them, or until the full selection.
+func (n *Neighbor) HasUnknownAdvertisements() bool {
+	return n.output.HasUnknownRoutes(func(family route.Family) bool { return n.rib.tables[family].hasUnresolvedRoutes(n.source) })
 }

@@ -3,6 +3,7 @@ package rib
 import (
 	"slices"
 
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/route"
 )
 
@@ -47,11 +48,11 @@ func (c *unreachableCounter) countBatch(start uint32) (hasMore bool) {
 	if in.paths.Len() == 0 || !slices.ContainsFunc(view.ports, isUnreachable) {
 		return false
 	}
-	c.cells = resize(c.cells, unreachableBatchSize)
+	c.cells = hotloop.Resize(c.cells, unreachableBatchSize)
 	in.paths.ReadRange(c.cells, start)
 	for offset, cell := range c.cells {
 		if id := start + uint32(offset); cell != 0 && !in.unclassified.Has(id) {
-			c.pathCount += countTrue(isUnreachable(c.evaluator.getExactClass(view, id, cell).port))
+			c.pathCount += hotloop.CountTrue(isUnreachable(c.evaluator.getExactClass(view, id, cell).Port))
 		}
 	}
 	return start+unreachableBatchSize < in.table.index.GetIDLimit()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/export"
 )
 
 const (
@@ -24,8 +25,9 @@ func needsCompaction(replacedCount, setCount, pathCount int) bool {
 // needsReclamation reports whether enough garbage has accumulated, with the
 // counts divided by divisor.
 func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) {
-	return needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled() || t.isStoreFull || t.isCompactionDue.Load(),
-		t.newUnusedCount/divisor > t.getReclamationThreshold() && !t.index.IsPinned()
+	hasAttributes = needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled() ||
+		t.isStoreFull || t.isCompactionDue.Load()
+	return hasAttributes, t.newUnusedCount/divisor > t.getReclamationThreshold() && !t.index.IsPinned()
 }
 
 func (t *table) getReclamationThreshold() int { return minUnusedCount + t.index.Len()/256 }
@@ -46,14 +48,14 @@ func (t *table) reclaimMemory() {
 		return
 	}
 	r := t.rib
-	if !r.exporter.encoding.TryLock() {
+	if !r.recordLock.TryLock() {
 		// Wait for the encoders only if the garbage has doubled meanwhile.
 		if areAttributesUrgent, arePrefixesUrgent := t.needsReclamation(2); !areAttributesUrgent && !arePrefixesUrgent {
 			return
 		}
-		r.exporter.encoding.Lock()
+		r.recordLock.Lock()
 	}
-	defer r.exporter.encoding.Unlock()
+	defer r.recordLock.Unlock()
 	if hasAttributes {
 		t.compactAttributes()
 	}
@@ -76,8 +78,8 @@ func (t *table) reservePromotionRecords() {
 }
 
 // iterateUnpublished yields the routes that wait for the cards. Call it before
-// reading the exportTable, to which they move.
-func (t *table) iterateUnpublished(yield func(publishedRoute) bool) {
+// reading the export.Table, to which they move.
+func (t *table) iterateUnpublished(yield func(export.Route) bool) {
 	for _, item := range t.rib.publisher.getQueue() {
 		for _, published := range item.routes {
 			if item.table == t && !yield(published) {
@@ -89,21 +91,14 @@ func (t *table) iterateUnpublished(yield func(publishedRoute) bool) {
 
 func (t *table) compactAttributes() {
 	isLive := make([]bool, t.attributes.GetIDLimit())
-	// The attribute ID of every prefixState is unpublished, overtaken or published.
+	// The attribute ID of every prefixState is unpublished, outdated or published.
 	for published := range t.iterateUnpublished {
-		isLive[published.attributeID], isLive[published.previousID] = true, true
+		isLive[published.AttributeID], isLive[published.PreviousID] = true, true
 	}
 	if t.mirror != nil {
-		t.mirror.markLiveAttributes(isLive)
+		t.mirror.MarkLiveAttributes(isLive)
 	}
-	t.export.mutex.Lock()
-	for id := range t.index.GetIDLimit() {
-		isLive[*t.export.attributeIDs.At(id)] = true
-	}
-	for _, published := range t.export.overtaken.routes {
-		isLive[published.attributeID] = true
-	}
-	t.export.mutex.Unlock()
+	t.export.MarkLiveAttributes(isLive)
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -127,7 +122,7 @@ func (t *table) reclaimPrefixes() {
 	}
 	if t.mirror != nil {
 		t.trimJournal()
-		exported.AddSet(&t.mirror.journaled)
+		exported.AddSet(t.mirror.GetJournaled())
 		exported.AddSet(&t.mirror.differing)
 		exported.AddSet(&t.mirror.uncompared)
 	}
@@ -146,70 +141,28 @@ func (t *table) reclaimPrefixes() {
 		in := neighbor.received[t.family]
 		unanswered := in.queries.getUnanswered()
 		freeIDs = slices.DeleteFunc(freeIDs, func(id uint32) bool { return in.paths.Get(id) != 0 || unanswered.Has(id) })
-		freeIDs = in.retainMonitoredIDs(freeIDs)
+		freeIDs = in.excludeMonitoredIDs(freeIDs)
 	}
-	if !t.export.forgetUnconfirmed(freeIDs, t.rib.expectsPromotion) {
+	if !t.export.ForgetUnconfirmed(freeIDs) {
 		return
 	}
-	t.unused.RetainSet(exported)
+	t.unused.IntersectSet(exported)
 	t.newUnusedCount = 0
 	for _, id := range freeIDs {
 		t.index.Remove(id)
 	}
-	t.memberships.invalidate(freeIDs)
-	t.export.mutex.Lock()
-	defer t.export.mutex.Unlock()
-	for _, id := range freeIDs {
-		t.export.unknown.Remove(id)
-		t.export.hold.exempt.Remove(id)
-		t.export.hold.expired.Remove(id)
-	}
-}
-
-// forgetUnconfirmed removes ids, whose withdrawals no neighbor can lack any more, from each adjRIBOut.unconfirmed.
-// It reports false as soon as mustStop is true.
-func (e *exportTable) forgetUnconfirmed(ids []uint32, mustStop func() bool) bool {
-	var forgotten bitset.Set
-	forgotten.UseArray()
-	forgotten.AddAll(ids)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for member := range e.iterateMembers {
-		if mustStop() {
-			return false
-		}
-		member.unconfirmed.RemoveSet(&forgotten)
-	}
-	return true
+	t.policies.Invalidate(freeIDs)
+	t.export.ForgetPrefixes(freeIDs)
 }
 
 // getExportedPrefixes returns the prefixes that a stream may yet have to withdraw, or nil if a promotion is expected.
 func (t *table) getExportedPrefixes() *bitset.Set {
 	var exported bitset.Set
 	for published := range t.iterateUnpublished {
-		exported.Add(published.id)
+		exported.Add(published.ID)
 	}
-	e := &t.export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	batches := make(map[*exportBatch]bool)
-	for member := range e.iterateMembers {
-		if t.rib.expectsPromotion() {
-			return nil
-		}
-		for _, held := range []*bitset.Set{&member.advertised, &member.earlier, member.getAdditions(), &member.owed, &member.notOwed} {
-			exported.AddSet(held)
-		}
-		for _, queued := range slices.Concat(member.queues[:]...) {
-			batches[queued.batch] = true
-		}
-		batches[member.current.batch], batches[member.deferred.batch] = true, true
-	}
-	delete(batches, nil)
-	for batch := range batches {
-		if !batch.isExpress {
-			exported.AddSparse(&batch.prefixes)
-		}
+	if !t.export.AddReferencedPrefixes(&exported) {
+		return nil
 	}
 	return &exported
 }

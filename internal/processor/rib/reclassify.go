@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/hotloop"
+	"nsfr/internal/processor/rib/pathclass"
 )
 
 // configure replaces the rules, and leaves their evaluation to the selection of each
@@ -15,10 +17,19 @@ func (in *adjRIBIn) configure(config *NeighborConfig) {
 		in.markPathsOutdated()
 	}
 	t, previous := in.table, in.rules
-	if in.rules = newImportRules(t, config, previous.codec); in.rules.equals(previous, in.hasThirdPartyNextHop) {
-		return
+	in.rules = newImportRules(t, config, previous.codec)
+	if in.rules.classifiesLike(previous, in.hasThirdPartyNextHop) {
+		if in.rules.policy.GetFingerprint() == previous.policy.GetFingerprint() {
+			return
+		}
+		if len(in.monitors) == 0 { // A monitor needs the communities of every path.
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.retaggedSources.Add(uint32(in.neighbor.source))
+			return
+		}
 	}
-	in.classes, in.ports, in.hasThirdPartyNextHop = newClassTable(), usedPorts{}, false
+	in.classes, in.ports, in.hasThirdPartyNextHop = pathclass.NewTable(), usedPorts{}, false
 	in.sets.ClearAnnotations()
 	if in.paths.Len() > 0 {
 		in.markPathsOutdated()
@@ -26,6 +37,23 @@ func (in *adjRIBIn) configure(config *NeighborConfig) {
 		defer t.mutex.Unlock()
 		in.unclassified.AddSet(&t.outdated)
 	}
+}
+
+// markRetaggedOutdated marks the prefixes whose best path is from one of retaggedSources. No other path needs an
+// evaluation, and every filter stays valid. The caller holds the selection lock.
+func (t *table) markRetaggedOutdated() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.retaggedSources.Len() == 0 {
+		return
+	}
+	for id := range t.index.GetIDLimit() {
+		if t.retaggedSources.Has(uint32(t.states.At(id).entry.Source)) {
+			t.outdated.Add(id)
+			t.retagged.Add(id)
+		}
+	}
+	t.retaggedSources = bitset.Set{}
 }
 
 // swapCells stores cells, which have classes of the current rules, and fills previous.
@@ -56,7 +84,7 @@ func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
 	}
 	in.writerMutex.Lock()
 	defer in.writerMutex.Unlock()
-	c.scratch = resize(c.scratch, len(ids))
+	c.scratch = hotloop.Resize(c.scratch, len(ids))
 	in.paths.Prefetch(ids, c.scratch)
 	c.ids, c.cells = c.ids[:0], c.cells[:0]
 	for _, id := range ids {
@@ -67,23 +95,23 @@ func (c *reclassifier) reclassifyPaths(in *adjRIBIn, ids []uint32) {
 			}
 		}
 	}
-	c.listMasks, c.scratch = resize(c.listMasks, len(c.ids)), resize(c.scratch, len(c.ids))
+	c.listMasks, c.scratch = hotloop.Resize(c.listMasks, len(c.ids)), hotloop.Resize(c.scratch, len(c.ids))
 	c.setIDs = c.setIDs[:0]
 	for index, cell := range c.cells {
 		if index == 0 || cell != c.cells[index-1] {
-			c.setIDs = append(c.setIDs, getSetID(cell))
+			c.setIDs = append(c.setIDs, pathclass.GetSetID(cell))
 		}
 	}
 	// The cache misses of the batch overlap: first those for the cached classes, then those for the sets without one.
 	in.sets.PrefetchDescriptors(c.setIDs)
-	in.rules.policy.getListMasks(c.ids, c.listMasks, c.scratch)
-	if in.rules.policy.origins == nil { // Otherwise each is read for its origin.
+	in.rules.policy.GetListMasks(c.ids, c.listMasks, c.scratch)
+	if in.rules.policy.Origins == nil { // Otherwise each is read for its origin.
 		c.setIDs = slices.DeleteFunc(c.setIDs, func(setID uint32) bool { return *in.sets.GetAnnotation(setID) != 0 })
 	}
 	in.sets.PrefetchStrings(c.setIDs)
 	for start, end := 0, 0; start < len(c.cells); start = end {
-		setID := getSetID(c.cells[start])
-		for end < len(c.cells) && getSetID(c.cells[end]) == setID {
+		setID := pathclass.GetSetID(c.cells[start])
+		for end < len(c.cells) && pathclass.GetSetID(c.cells[end]) == setID {
 			end++
 		}
 		// The set was validated when it was stored.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
 )
 
@@ -23,7 +24,7 @@ func (r *RIB) LoadInstalled(installed []route.Change) error {
 		var abandonedIDs []uint32
 		isAbandoned := t.newAbandonmentTest()
 		err := visitPrefixes(t, changes, getChangePrefix, func(id uint32, installed *route.Change) {
-			t.loadEntry(id, r.nextHops.getLocalEntry(installed.Entry))
+			t.loadEntry(id, r.nextHops.GetLocalEntry(installed.Entry))
 			t.loadFingerprint(id, installed.Fingerprint)
 			if isAbandoned(t.states.At(id)) {
 				abandonedIDs = append(abandonedIDs, id)
@@ -46,12 +47,12 @@ func (r *RIB) LoadExpired(expired []route.Change) error {
 		if t.outdated.Len() > 0 && !r.selector.isLoading.Load() { // A promotion may have left the current routes unknown.
 			t.selectAtOnce(slices.Collect(expired.All()))
 		}
-		var routes []publishedRoute
+		var routes []export.Route
 		for id := range expired.All() {
-			published := publishedRoute{id: id, attributeID: t.states.At(id).attributeID}
-			published.flags = routeIsUrgent | routeIsDisplaced | routeIsExpired
+			published := export.Route{ID: id, AttributeID: t.states.At(id).attributeID}
+			published.Flags = export.RouteIsUrgent | export.RouteIsDisplaced | export.RouteIsExpired
 			if !t.outdated.Has(id) {
-				published.configVersion = t.export.configVersion
+				published.ConfigVersion = t.export.GetConfigVersion()
 			}
 			routes = append(routes, published)
 			t.markDirty(id) // Only a selection finds that an ID is unused.
@@ -85,7 +86,8 @@ func (t *table) loadEntry(id uint32, entry route.Entry) {
 
 func (s *prefixState) setUnresolved(entry route.Entry) {
 	s.entry, s.attributeID = entry, 0
-	if s.flags |= flagUnresolved; entry.Stale {
+	s.flags |= flagUnresolved
+	if entry.Stale {
 		s.flags |= flagLoadedStale
 	}
 }
@@ -117,7 +119,7 @@ func (r *RIB) endRecoveryMode(family route.Family, keepsUnresolved bool) {
 		switch t := r.tables[family]; {
 		case t.isRecovering:
 			t.isRecovering, t.needsSelectAll, t.keepsUnresolved = false, true, keepsUnresolved
-			r.callWhenPublished(func() { t.export.setEarlierPolicies(nil) })
+			r.callWhenPublished(func() { t.export.SetEarlierPolicies(nil) })
 		case t.keepsUnresolved && !keepsUnresolved:
 			t.keepsUnresolved = false
 			t.markStatesDirty(func(state *prefixState) bool { return state.flags.has(flagUnresolved) })
@@ -198,3 +200,11 @@ func (r *RIB) IsRecovering() (isRecovering bool) {
 
 // IsEvaluatingCommit reports whether an installed source may be the choice of an earlier config.
 func (r *RIB) IsEvaluatingCommit() bool { return r.hasOutdatedPrefixes() }
+
+// HoldWithdrawals delays or releases the withdrawals of family to every neighbor,
+// except those of expired routes, of entries that had no other path, and of queries. A held withdrawal is dropped if its prefix is
+// advertised again. A release does not block, and takes effect behind everything
+// that was imported or requested before it.
+func (r *RIB) HoldWithdrawals(family route.Family, isHeld bool) {
+	r.tables[family].export.HoldWithdrawals(isHeld)
+}

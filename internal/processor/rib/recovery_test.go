@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"nsfr/internal/config"
+	"nsfr/internal/testutil"
 	"nsfr/internal/wire/route"
 )
 
@@ -127,9 +128,7 @@ func (r *testRouter) assertSent(announcementCount, withdrawalCount int) {
 
 func assertEqual[T comparable](t *testing.T, name string, actual, expected T) {
 	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", name, actual, expected)
-	}
+	testutil.AssertEqual(t, name, actual, expected)
 }
 
 func TestQuietSwitchoverProgramsNothing(t *testing.T) {

@@ -20,12 +20,15 @@ var reexportCommits = map[string]func(neighbors [3]*Neighbor, tag config.Communi
 	"import": func(neighbors [3]*Neighbor, tag config.Community) {
 		commitPolicies(neighbors, compileTagPolicy(tag), policy.AcceptAll, policy.AcceptAll)
 	},
+	"import communities": func(neighbors [3]*Neighbor, tag config.Community) {
+		commitPolicies(neighbors, compilePolicy(makeTagTerm(tag)), policy.AcceptAll, policy.AcceptAll)
+	},
 }
 
 // limitWriteSize makes a re-export take dozens of writes.
 func limitWriteSize(r *RIB) {
 	waitUntilIdle()
-	r.exporter.limits.maxWriteSize = r.exporter.limits.minWriteSize
+	r.exporter.Limits.MaxWriteSize = r.exporter.Limits.MinWriteSize
 }
 
 func assertHasPrefixes(t *testing.T, receiver *receiver, expected ...route.Prefix) {
@@ -38,7 +41,7 @@ func assertHasPrefixes(t *testing.T, receiver *receiver, expected ...route.Prefi
 }
 
 // The neighbor reads two writes for each commit, so no re-export ends.
-func TestRouteChangeOvertakesRepeatedCommits(t *testing.T) {
+func TestRouteChangePreemptsRepeatedCommits(t *testing.T) {
 	for name, commit := range reexportCommits {
 		t.Run(name, func(t *testing.T) {
 			runWithRouter(t, func(t *testing.T, r *testRouter) {
@@ -88,7 +91,7 @@ func TestSuccessorSendsLatestChangesBeforeReexport(t *testing.T) {
 				assertHasPrefixes(t, slow, added)
 				assertEqual(t, "outdated prefix count", r.tables[route.IPv4].outdated.Len(), reexportedCount)
 				if watermark := slow.getWatermarks()[route.IPv4]; watermark.Export != 0 && watermark.Sequence >= s.sequence {
-					t.Errorf("the watermark %+v covers the re-export up to sequence %d, which is unsent", watermark, s.sequence)
+					t.Errorf("the watermark %+v covers the re-export up to sequence %d, which is still pending", watermark, s.sequence)
 				}
 				steps.setBlocked(false)
 				r.assertSent(1+reexportedCount, 0)
@@ -152,11 +155,11 @@ func TestReexportOwesTheTableWithoutListingIt(t *testing.T) {
 		s.neighbors[2].Flush(route.IPv4)
 		waitUntilIdle()
 		s.sessions[2].Stream = s.neighbors[2].Open(r.sessions[2].parameters)
-		owed := r.neighbors[2].CopyOwedPrefixes()
-		if size := len(slices.Concat(owed.NLRI[route.IPv4], owed.ExcludedNLRI[route.IPv4])); size >= 4*passedCount/2 {
-			t.Errorf("the owed prefixes take %d bytes, expected fewer than half of the %d routes take", size, passedCount)
+		pending := r.neighbors[2].CopyPendingPrefixes()
+		if size := len(slices.Concat(pending.NLRI[route.IPv4], pending.ExcludedNLRI[route.IPv4])); size >= 4*passedCount/2 {
+			t.Errorf("the pending prefixes take %d bytes, expected fewer than half of the %d routes take", size, passedCount)
 		}
-		assertEqual(t, "error of LoadOwedPrefixes", s.neighbors[2].LoadOwedPrefixes(owed), nil)
+		assertEqual(t, "error of LoadPendingPrefixes", s.neighbors[2].LoadPendingPrefixes(pending), nil)
 		r.promote(s)
 		r.assertSent(passedCount-2*changedCount, 2*changedCount)
 		assertEqualMaps(t, "the neighbor", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
@@ -164,7 +167,7 @@ func TestReexportOwesTheTableWithoutListingIt(t *testing.T) {
 }
 
 // The successor has yet to select the routes that only its predecessor had evaluated, when a continued connection ends.
-func TestReconnectionWithdrawsNoDeferredRoute(t *testing.T) {
+func TestReconnectionWithdrawsNoPostponedRoute(t *testing.T) {
 	const routeCount = 2 * maxUrgentCount
 	runWithStandby(t, makePrefixes(0, routeCount), func(t *testing.T, r *testRouter, s *testStandby) {
 		steps := blockReselector(t.Context(), s.RIB)

@@ -43,19 +43,9 @@ func (t *table) releaseFreeIDs() {
 		t.filters.Discard(start, end)
 		t.minTieBreaks.Discard(start, end)
 		t.states.Discard(start, end)
-		t.export.attributeIDs.Discard(start, end)
+		t.export.DiscardRange(start, end)
 		if t.mirror != nil {
-			t.mirror.discardEntries(start, end)
+			t.mirror.DiscardEntries(start, end)
 		}
 	})
-}
-
-// discardEntries drops what remains in the entries of free IDs.
-func (m *mirror) discardEntries(start, end uint32) {
-	for id := start; id < min(end, uint32(m.entries.Len())); id++ {
-		if entry := m.entries.At(id); *entry != (mirroredEntry{}) {
-			*entry = mirroredEntry{}
-		}
-	}
-	m.entries.Discard(start, end)
 }

@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"sync/atomic"
 	"time"
 
 	"nsfr/internal/platform/failpoint"
@@ -32,9 +33,14 @@ type reselector struct {
 	routeCosts chan time.Duration
 	// isSelecting is set during a step. The selection lock guards it.
 	isSelecting bool
+	// waitForStandby is nil, or the argument of SetReselectionWait.
+	waitForStandby atomic.Pointer[func()]
 	// beforeStep is nil except in tests.
 	beforeStep func()
 }
+
+// SetReselectionWait makes wait precede each step of a commit's work. No lock is held meanwhile, so route changes continue.
+func (r *RIB) SetReselectionWait(wait func()) { r.reselector.waitForStandby.Store(&wait) }
 
 func (s *reselector) run() {
 	r := s.rib
@@ -47,7 +53,7 @@ func (s *reselector) run() {
 		for hasSelected := true; hasSelected; {
 			hasSelected = false
 			for _, t := range r.tables {
-				hasSelected = t.export.hasOutdated.Load() && s.runStep(t) || hasSelected
+				hasSelected = t.export.HasOutdatedPrefixes() && s.runStep(t) || hasSelected
 			}
 		}
 		s.rounds, s.stepSizes, s.routeCosts = [route.FamilyCount]bitset.Set{}, [route.FamilyCount]int{}, nil
@@ -60,6 +66,9 @@ func (s *reselector) runStep(t *table) bool {
 	failpoint.BlockWhileEnabled("stall-reselection")
 	if s.beforeStep != nil {
 		s.beforeStep()
+	}
+	if wait := s.waitForStandby.Load(); wait != nil {
+		(*wait)()
 	}
 	workload.Spend(workload.Reevaluation, 1)
 	select {
@@ -82,7 +91,7 @@ func (s *reselector) runStep(t *table) bool {
 	previousCosts, routeCosts := s.routeCosts, make(chan time.Duration, 1)
 	s.routeCosts = routeCosts
 	r.publisher.addBarrier(func() { routeCosts <- r.publisher.takeRouteCost() })
-	r.selector.lock.waitWhileBusy(duration)
+	r.selector.lock.WaitWhileBusy(duration)
 	if previousCosts == nil {
 		return true
 	}
@@ -98,12 +107,14 @@ func (s *reselector) runStep(t *table) bool {
 // selectNextPrefixes needs the selection lock. It starts no batch after deadline, except each worker's first.
 func (s *reselector) selectNextPrefixes(t *table, deadline time.Time) (selectedCount int) {
 	round := &s.rounds[t.family]
-	if round.RetainSet(&t.outdated); round.Len() == 0 {
+	round.IntersectSet(&t.outdated)
+	if round.Len() == 0 {
 		round.AddSet(&t.outdated)
 	}
 	ids := make([]uint32, 0, workload.LimitBatchSize(workload.Reevaluation, max(s.stepSizes[t.family], outdatedBatchSize)))
 	for id := range round.All() {
-		if ids = append(ids, id); len(ids) == cap(ids) {
+		ids = append(ids, id)
+		if len(ids) == cap(ids) {
 			break
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
-	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
 )
 
@@ -36,12 +36,12 @@ func (s *testStandby) setExportPolicy(exportPolicy *policy.Policy) {
 	s.neighbors[2].commitRevision(config, s.getRevision()+1)
 }
 
-func (r *RIB) getRevision() uint64 {
-	e := &r.tables[route.IPv4].export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.revision
+func (r *RIB) getExportStats() (stats export.TableStats) {
+	r.tables[route.IPv4].export.Inspect(func(current export.TableStats) { stats = current })
+	return stats
 }
+
+func (r *RIB) getRevision() uint64 { return r.getExportStats().Revision }
 
 func (n *Neighbor) commitRevision(config NeighborConfig, revision uint64) {
 	n.Reconfigure(config)
@@ -92,7 +92,7 @@ func TestResumedTransferWithdrawsOnlyWhatTheNeighborMayHold(t *testing.T) {
 			s.setExportPolicy(policy.RejectAll)
 		}, 0, 20_000},
 		"routes that the standby has not recorded": {func(r *testRouter, s *testStandby) {
-			s.exporter.recordingDeadline.Store(new(time.Now()))
+			s.exporter.SetRecordingDeadline(new(time.Now()))
 			s.sessions[2].Close()
 			s.neighbors[2].ClearAdvertisedStale(route.IPv4)
 			s.sessions[2].Stream = s.neighbors[2].Open(r.sessions[2].parameters)
@@ -106,7 +106,7 @@ func TestResumedTransferWithdrawsOnlyWhatTheNeighborMayHold(t *testing.T) {
 				r.assertSent(test.announcementCount, test.withdrawalCount)
 				assertEqualMaps(t, "the neighbor", r.sessions[2].receiver.getRoutes(), listAdvertised(r.neighbors[2]))
 				assertEqual(t, "advertised count", r.neighbors[2].GetCounters().Families[route.IPv4].Advertised, test.announcementCount)
-				assertEqual(t, "count of presumed rules", len(r.neighbors[2].sent[route.IPv4].Load().presumedRules), 0)
+				assertEqual(t, "count of presumed rules", r.neighbors[2].stream.output.GetStats(route.IPv4).PresumedRulesCount, 0)
 			})
 		})
 	}
@@ -125,7 +125,7 @@ func TestRestartedNeighborIsSentTheWithdrawalsInFlight(t *testing.T) {
 }
 
 // A new standby knows none of the changes that the blocked neighbor has yet to read.
-func TestStandbyGetsWhatIsOwedToABlockedNeighbor(t *testing.T) {
+func TestStandbyGetsWhatIsPendingForABlockedNeighbor(t *testing.T) {
 	const passedCount, removedCount, rejectedCount = 5000, 3000, 100
 	for name, isAbsent := range map[string]bool{"connected": false, "absent": true} {
 		t.Run(name, func(t *testing.T) {
@@ -153,7 +153,8 @@ func TestStandbyGetsWhatIsOwedToABlockedNeighbor(t *testing.T) {
 					s.sessions[2].Close()
 					restartedIndexes = []int{2}
 				}
-				assertEqual(t, "error of LoadOwedPrefixes", s.neighbors[2].LoadOwedPrefixes(r.neighbors[2].CopyOwedPrefixes()), nil)
+				assertEqual(t, "error of LoadPendingPrefixes", s.neighbors[2].LoadPendingPrefixes(r.neighbors[2].CopyPendingPrefixes()),
+					nil)
 				r.promote(s, restartedIndexes...)
 				r.HoldWithdrawals(route.IPv4, false)
 				r.assertSent(passedCount-removedCount-rejectedCount, removedCount+rejectedCount)
@@ -173,11 +174,7 @@ func TestPromotionAllocatesNoTableSizedSetForANeighbor(t *testing.T) {
 		}
 		r.promote(s)
 		r.assertSent(changeCount, 0)
-		out := r.neighbors[2].sent[route.IPv4].Load()
-		size := 0
-		for _, set := range []*bitset.Set{&out.earlier, &out.additions, &out.superseded, &out.held.Set, &out.unconfirmed} {
-			size += set.GetSize()
-		}
+		size := r.neighbors[2].stream.output.GetStats(route.IPv4).ExceptionBytes
 		if size > 12*changeCount {
 			t.Errorf("the neighbor's sets take %d bytes after %d changes, expected at most %d", size, changeCount, 12*changeCount)
 		}

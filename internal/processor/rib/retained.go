@@ -3,6 +3,7 @@ package rib
 import (
 	"encoding/binary"
 
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/wire/route"
 )
@@ -38,7 +39,6 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 			}
 		}
 		if check.laggingSources.Len() > 0 {
-			t.markTransferredDirty()
 			t.selectAtOnce(t.takeDirty(nil)) // The check needs the selection of all replayed input.
 		}
 		t.updateMirror()
@@ -50,7 +50,7 @@ func (r *RIB) AdoptPaths(family route.Family, retentions map[*Neighbor]Retention
 			}
 		}
 		for id := range t.findEntriesWithoutPath(&check.laggingSources).All() {
-			incomplete[check.topology.neighbors[t.mirror.entries.At(id).entry.Source]] = true
+			incomplete[check.topology.neighbors[t.mirror.Entries.At(id).Entry.Source]] = true
 		}
 	})
 	return incomplete
@@ -78,7 +78,7 @@ func (in *adjRIBIn) deleteUnconfirmedPaths() {
 	var ids []uint32
 	in.modify(func() {
 		for id := range in.paths.All() {
-			if in.table.mirror.entries.At(id).entry.Source != in.neighbor.source {
+			if in.table.mirror.Entries.At(id).Entry.Source != in.neighbor.source {
 				ids = append(ids, id)
 			}
 		}
@@ -91,8 +91,8 @@ func (in *adjRIBIn) deleteUnconfirmedPaths() {
 func (t *table) findEntriesWithoutPath(sources *bitset.Set) *bitset.Set {
 	topology, missing := t.rib.topology.Load(), new(bitset.Set)
 	idsBySource := make([][]uint32, len(topology.neighbors))
-	for id := uint32(0); sources.Len() > 0 && int(id) < t.mirror.entries.Len(); id++ {
-		if source := t.mirror.entries.At(id).entry.Source; sources.Has(uint32(source)) {
+	for id := uint32(0); sources.Len() > 0 && int(id) < t.mirror.Entries.Len(); id++ {
+		if source := t.mirror.Entries.At(id).Entry.Source; sources.Has(uint32(source)) {
 			idsBySource[source] = append(idsBySource[source], id)
 		}
 	}
@@ -126,7 +126,7 @@ func (c *mirrorCheck) correctPaths(in *adjRIBIn, retention Retention) {
 	// A recent change may concern a path that is not the standby's best.
 	var suspects bitset.Set
 	suspects.AddSet(&m.differing)
-	suspects.AddSet(&m.journaled)
+	suspects.AddSet(m.GetJournaled())
 	var outdatedIDs []uint32
 	for id := range suspects.All() {
 		if c.isOutdated(id, source, port) {
@@ -136,7 +136,7 @@ func (c *mirrorCheck) correctPaths(in *adjRIBIn, retention Retention) {
 	in.modify(func() {
 		in.deletePaths(outdatedIDs)
 		for id := range m.differing.All() {
-			switch installed := m.entries.At(id).entry; {
+			switch installed := m.Entries.At(id).Entry; {
 			case !retention.HasStaleMarks || installed.Source != source:
 			case installed.Stale:
 				in.spared.Remove(id)
@@ -149,7 +149,7 @@ func (c *mirrorCheck) correctPaths(in *adjRIBIn, retention Retention) {
 
 // isOutdated reports whether the active processor may have lacked the standby's path of id from source.
 func (c *mirrorCheck) isOutdated(id uint32, source route.SourceID, port route.PortID) bool {
-	switch selected, installed := c.table.states.At(id).entry, c.table.mirror.entries.At(id).entry; {
+	switch selected, installed := c.table.states.At(id).entry, c.table.mirror.Entries.At(id).Entry; {
 	case installed.Source == route.NoSource:
 		return true
 	case installed.Source == source:
@@ -164,11 +164,11 @@ func (c *mirrorCheck) isOutdated(id uint32, source route.SourceID, port route.Po
 
 // hasInstalledPath reports whether the standby has the path of the mirrored entry of id, with its attributes.
 func (c *mirrorCheck) hasInstalledPath(id uint32) bool {
-	state, mirrored := c.table.states.At(id), c.table.mirror.entries.At(id)
-	if state.entry.Source == mirrored.entry.Source && mirrored.hasAttributes(getFingerprint(&c.table.attributes.View, state.attributeID)) {
+	state, mirrored := c.table.states.At(id), c.table.mirror.Entries.At(id)
+	if state.entry.Source == mirrored.Entry.Source && mirrored.HasAttributes(c.table.getFingerprint(state.attributeID)) {
 		return true
 	}
-	in := c.topology.getAdjRIBIn(mirrored.entry.Source, c.table.family)
+	in := c.topology.getAdjRIBIn(mirrored.Entry.Source, c.table.family)
 	if in == nil {
 		return false
 	}
@@ -179,6 +179,6 @@ func (c *mirrorCheck) hasInstalledPath(id uint32) bool {
 		return false
 	}
 	c.evaluator.evaluateCell(&in.view, id, cell)
-	c.record = appendBestPath(c.record[:0], in.view.getOrigin(), &c.evaluator.attributes)
-	return mirrored.hasAttributes(binary.LittleEndian.Uint64(c.record))
+	c.record = bestpath.Append(c.record[:0], in.view.getOrigin(), &c.evaluator.attributes)
+	return mirrored.HasAttributes(binary.LittleEndian.Uint64(c.record))
 }

@@ -2,18 +2,23 @@ package rib
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib/export"
+	"nsfr/internal/processor/rib/hotloop"
+	"nsfr/internal/processor/rib/locks"
+	"nsfr/internal/processor/rib/nexthopid"
+	"nsfr/internal/processor/rib/pacing"
 	"nsfr/internal/processor/rib/paged"
 	"nsfr/internal/wire/route"
 )
 
 // ErrClosed reports the use of a closed RIB or Stream.
-var ErrClosed = errors.New("the RIB or its stream is closed")
+var ErrClosed = export.ErrClosed
 
 // RIB is the set of routing tables of one router. All methods of RIB and
 // Neighbor are safe for concurrent use, and have no effect after Close.
@@ -21,12 +26,12 @@ type RIB struct {
 	pool       paged.Pool
 	tables     [route.FamilyCount]*table
 	topology   atomic.Pointer[topology]
-	nextHops   nextHopTable
+	nextHops   nexthopid.Table
 	selector   selector
 	reselector reselector
 	publisher  publisher
-	exporter   exporter
-	pacer      pacer
+	exporter   *export.Exporter
+	pacer      pacing.Pacer
 	importer   *importer
 	// isStandby is set by Options.Standby or Demote, until Promote.
 	isStandby atomic.Bool
@@ -40,11 +45,13 @@ type RIB struct {
 
 	// configuration serializes changes of settings, ports, neighbors and streams.
 	configuration sync.Mutex
+	// rpkiMutex serializes SetRecords.
+	rpkiMutex sync.Mutex
+	// recordLock is held shared to read the records of a Loc-RIB without the selection lock, and exclusively to free them.
+	recordLock sync.RWMutex
 	// access is held shared by every other user of prefix IDs or pool memory,
-	// and exclusively to free them.
-	access sync.RWMutex
-	// isClosed is written with the selection, encoding and access locks held.
-	isClosed bool
+	// and exclusively to free them. It is closed with the selection and record locks held too.
+	access locks.Access
 
 	cancel     context.CancelFunc
 	done       <-chan struct{}
@@ -58,24 +65,24 @@ func New(options Options) *RIB {
 	r := &RIB{
 		selector:  selector{wake: wait.NewSignal(), expedite: wait.NewSignal(), setInputDelay: options.SetInputDelay},
 		publisher: publisher{fib: options.FIB, wake: wait.NewSignal(), expedite: wait.NewSignal()},
-		pacer:     pacer{isMachineShared: options.IsMachineShared},
+		pacer:     pacing.Pacer{IsMachineShared: options.IsMachineShared},
 		coreCount: coreCount,
 		buildID:   options.BuildID,
-		exporter:  exporter{limits: defaultExportLimits, encodeSlots: encodeSlots{freeCount: coreCount}},
 		cancel:    cancel,
 		done:      ctx.Done(),
 	}
-	for priority := range priorityCount {
-		r.exporter.chunkSlots[priority] = make(chan struct{}, coreCount)
-	}
+	r.exporter = export.New(export.Options{
+		Host: exportHost{r}, Access: &r.access, RecordLock: &r.recordLock, Done: r.done,
+	})
 	r.topology.Store(&topology{settings: options.Settings, nextHops: &r.nextHops})
-	r.selector.rib, r.publisher.rib, r.nextHops.rib, r.importer = r, r, r, newImporter(r)
+	r.selector.rib, r.publisher.rib, r.nextHops.Collect, r.importer = r, r, r.collectNextHops, newImporter(r)
 	r.importer.limiter.memoryBytes = options.MemoryBytes
 	r.reselector = reselector{rib: r, wake: wait.NewSignal()}
 	r.selector.programsAttributes = options.NonstopRouting
 	r.selector.isLoading.Store(options.Recovering)
 	r.publisher.tracksSequences.Store(options.NonstopRouting)
-	if r.isStandby.Store(options.Standby); options.Standby {
+	r.isStandby.Store(options.Standby)
+	if options.Standby {
 		r.publisher.fib = standbyFIB{}
 	}
 	for _, family := range route.Families {
@@ -94,11 +101,11 @@ func (r *RIB) Close() {
 	r.goroutines.Wait()
 	r.selector.lock.Lock()
 	defer r.selector.lock.Unlock()
-	r.exporter.encoding.Lock()
-	defer r.exporter.encoding.Unlock()
+	r.recordLock.Lock()
+	defer r.recordLock.Unlock()
 	r.access.Lock()
 	defer r.access.Unlock()
-	r.isClosed = true
+	r.access.MarkClosed()
 	r.pool.Close()
 }
 
@@ -124,6 +131,13 @@ func (r *RIB) callWhenPublished(action func()) {
 	r.selector.addBarrier(func() { r.publisher.addBarrier(action) })
 }
 
+// suspendPacing also ends the running intervals.
+func (r *RIB) suspendPacing() {
+	r.pacer.Suspend(time.Now())
+	r.selector.expedite.Notify()
+	r.publisher.expedite.Notify()
+}
+
 // SetFollowedEpochEnd gives a standby the channel that is closed when the epoch of the active processor ends.
 // It then abandons the reclamation of memory, for which a takeover would wait.
 func (r *RIB) SetFollowedEpochEnd(ended <-chan struct{}) { r.followedEpochEnd.Store(&ended) }
@@ -142,29 +156,18 @@ func (r *RIB) expectsPromotion() bool {
 	}
 }
 
-// runInParallel calls action for each index below count, on at most coreCount goroutines.
 func (r *RIB) runInParallel(count int, action func(index int)) {
-	var takenCount atomic.Int64
-	runActions := func() {
-		for index := int(takenCount.Add(1)) - 1; index < count; index = int(takenCount.Add(1)) - 1 {
-			action(index)
-		}
-	}
-	var helpers sync.WaitGroup
-	for range min(r.coreCount, count) - 1 {
-		helpers.Go(runActions)
-	}
-	runActions()
-	helpers.Wait()
+	hotloop.RunInParallel(r.coreCount, count, action)
 }
 
 // runShared calls action with the access lock held shared, unless the RIB is closed.
-func (r *RIB) runShared(action func()) {
-	r.access.RLock()
-	defer r.access.RUnlock()
-	if !r.isClosed {
-		action()
-	}
+func (r *RIB) runShared(action func()) { r.access.RunShared(action) }
+
+// tryShared is runShared for an action that can fail. It returns ErrClosed if the RIB is closed.
+func (r *RIB) tryShared(action func() error) error {
+	err := ErrClosed
+	r.runShared(func() { err = action() })
+	return err
 }
 
 // runBetweenBatches calls action with the selection lock held, unless the RIB is
@@ -172,17 +175,8 @@ func (r *RIB) runShared(action func()) {
 func (r *RIB) runBetweenBatches(action func()) {
 	r.selector.lock.Lock()
 	defer r.selector.lock.Unlock()
-	if !r.isClosed {
+	if !r.access.IsClosed() {
 		action()
 		r.selector.wake.Notify()
 	}
-}
-
-// resize returns a slice of length elements with unspecified values, and reuses
-// the storage of buffer if it can.
-func resize[T any](buffer []T, length int) []T {
-	if length > cap(buffer) {
-		return make([]T, length, length+length/4)
-	}
-	return buffer[:length]
 }

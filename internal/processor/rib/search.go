@@ -10,8 +10,10 @@ import (
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/prefixtree"
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -149,7 +151,7 @@ func (m *pathMatcher) matchesBlock(prefix route.Prefix, block []byte) bool {
 	}
 	state := config.OriginNotFound
 	if m.match.UsesRPKI() {
-		state = m.table.memberships.origins.getRecords().Validate(prefix, bgp.GetOriginAS(m.attributes.ASPath, m.localAS))
+		state = m.table.policies.Origins.GetRecords().Validate(prefix, bgp.GetOriginAS(m.attributes.ASPath, m.localAS))
 	}
 	return m.matches(&m.attributes, state)
 }
@@ -171,16 +173,16 @@ func (m *pathMatcher) searchSelectedPaths(ids []uint32, includesBest bool) {
 		t.mutex.Unlock()
 		for position, attributeID := range attributeIDs {
 			if id := batch[position]; includesBest && attributeID != 0 {
-				if _, _, block := splitBestPath(t.family, records.Get(attributeID)); m.matchesBlock(t.index.GetPrefix(id), block) {
+				if _, _, block := bestpath.Split(t.family, records.Get(attributeID)); m.matchesBlock(t.index.GetPrefix(id), block) {
 					m.matchedIDs = append(m.matchedIDs, id)
 				}
 			}
 		}
 	}
 	for batch := range slices.Chunk(ids, searchBatchSize) {
-		t.rib.exporter.encoding.RLock()
+		t.rib.recordLock.RLock()
 		t.rib.runShared(func() { searchBatch(batch) })
-		t.rib.exporter.encoding.RUnlock()
+		t.rib.recordLock.RUnlock()
 		runtime.Gosched()
 	}
 }
@@ -214,7 +216,7 @@ func (m *pathMatcher) searchReceivedPaths(in *adjRIBIn, ids []uint32, searched *
 
 // searchBatch needs in.mutex.
 func (m *pathMatcher) searchBatch(in *adjRIBIn, batch []uint32) {
-	view, origins := &in.view, &m.table.memberships.origins
+	view, origins := &in.view, &m.table.policies.Origins
 	if view.generation != m.generation || m.results == nil {
 		m.results, m.excludedSets, m.generation = nil, nil, view.generation
 		m.canCreateMatch = view.rules.isDrained || view.rules.policy.CanCreateMatch(m.match)
@@ -224,8 +226,8 @@ func (m *pathMatcher) searchBatch(in *adjRIBIn, batch []uint32) {
 	ids, setIDs := m.loadBatch(in, batch)
 	searchesState := m.match.UsesRPKI()
 	var summaries []atomic.Uint64
-	if searchesState || view.rules.policy.origins != nil {
-		summaries = origins.getSummaries()
+	if searchesState || view.rules.policy.Origins != nil {
+		summaries = origins.GetSummaries()
 		paged.PrefetchSlice(summaries, ids)
 	}
 	for position, id := range ids {
@@ -238,12 +240,12 @@ func (m *pathMatcher) searchBatch(in *adjRIBIn, batch []uint32) {
 			continue
 		}
 		if summaries != nil {
-			state = origins.getState(id, origins.getSummary(summaries, id), result.originAS)
+			state = origins.GetState(id, origins.GetSummary(summaries, id), result.originAS)
 			if searchesState && m.match.GetStateMask(state) == 0 {
 				continue
 			}
 		}
-		listMask := view.rules.policy.getListMask(id) | view.rules.policy.GetStateMask(state)
+		listMask := view.rules.policy.GetListMask(id) | view.rules.policy.GetStateMask(state)
 		if !result.isKnown || result.listMask != listMask {
 			result.listMask, result.isKnown, result.isMatch = listMask, true, m.matchesImported(view, setID, listMask, state)
 		}
@@ -267,7 +269,7 @@ func (m *pathMatcher) loadSet(view *adjRIBInView, setID uint32) bool {
 
 func (m *pathMatcher) matchesImported(view *adjRIBInView, setID uint32, listMask uint64, state config.OriginState) bool {
 	importer := &m.importer
-	if class, _ := importer.evaluate(view.rules, importer.expandSet(view.rules, view.sets.Get(setID)), listMask); class.preference != 0 {
+	if class, _ := importer.evaluate(view.rules, importer.expandSet(view.rules, view.sets.Get(setID)), listMask); class.Preference != 0 {
 		importer.editCommunities(view.rules)
 	}
 	return m.matches(&importer.attributes, state)
@@ -277,8 +279,8 @@ func (m *pathMatcher) matchesImported(view *adjRIBInView, setID uint32, listMask
 func (m *pathMatcher) loadBatch(in *adjRIBIn, batch []uint32) (ids, setIDs []uint32) {
 	ids, setIDs, unknownSetIDs := m.ids[:0], m.setIDs[:0], m.unknownSetIDs[:0]
 	for _, id := range batch {
-		if cell := in.paths.Get(id); cell != 0 && !m.excludedSets[getSetID(cell)] {
-			ids, setIDs = append(ids, id), append(setIDs, getSetID(cell))
+		if cell := in.paths.Get(id); cell != 0 && !m.excludedSets[pathclass.GetSetID(cell)] {
+			ids, setIDs = append(ids, id), append(setIDs, pathclass.GetSetID(cell))
 		}
 	}
 	for position, setID := range setIDs {

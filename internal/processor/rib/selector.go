@@ -8,6 +8,9 @@ import (
 	"nsfr/internal/platform/failpoint"
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/platform/workload"
+	"nsfr/internal/processor/rib/hotloop"
+	"nsfr/internal/processor/rib/locks"
+	"nsfr/internal/processor/rib/pacing"
 	"nsfr/internal/wire/route"
 )
 
@@ -43,11 +46,13 @@ type selector struct {
 
 	// lock is the selection lock. A pass holds it except between its batches, and it
 	// guards this group.
-	lock          yieldingMutex
+	lock          locks.YieldingMutex
 	setInputDelay func(time.Duration)
 	isLoading     atomic.Bool // A query reads it without the lock.
 	// programsAttributes is Settings.NonstopRouting as of the start of the pass.
 	programsAttributes bool
+	// promotionEnded is closed when isPromoting ends.
+	promotionEnded chan struct{}
 	// endsWithBarrier is set if the running pass has taken a barrier.
 	endsWithBarrier bool
 	// reclamationTime keeps a compaction, which stops the encoders, behind End-of-RIB.
@@ -104,7 +109,7 @@ func (s *selector) mayRunInBackground() bool {
 func (s *selector) run() {
 	r := s.rib
 	var bulkBatchCount uint64
-	var schedule passSchedule
+	var schedule pacing.PassSchedule
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -114,7 +119,7 @@ func (s *selector) run() {
 		case <-s.wake:
 		}
 		s.isRunning.Store(true)
-		if now := time.Now(); !s.waitForTurn(timer, schedule.getDelay(now, r.isStandby.Load() || r.pacer.isSuspended(now))) {
+		if now := time.Now(); !s.waitForTurn(timer, schedule.GetDelay(now, r.isStandby.Load() || r.pacer.IsSuspended(now))) {
 			return
 		}
 		s.waitForResumeTime()
@@ -122,16 +127,16 @@ func (s *selector) run() {
 		case <-s.wake: // The pass serves the requests so far.
 		default:
 		}
-		start, minInterval := time.Now(), minPassInterval
+		start, minInterval := time.Now(), pacing.MinPassInterval
 		if r.isStandby.Load() {
-			minInterval = standbyPassInterval
+			minInterval = pacing.StandbyPassInterval
 		}
 		// While a session has a backlog, large passes leave it more of the CPU.
 		if count := r.importer.bulkBatchCount.Load(); count != bulkBatchCount {
-			bulkBatchCount, minInterval = count, maxPassInterval
+			bulkBatchCount, minInterval = count, pacing.MaxPassInterval
 		}
-		interval := r.pacer.getPassInterval(start, minInterval)
-		schedule.recordPass(start, interval)
+		interval := r.pacer.GetPassInterval(start, minInterval)
+		schedule.RecordPass(start, interval)
 		s.runPass(interval)
 		s.passCount.Add(1)
 	}
@@ -164,10 +169,10 @@ func (s *selector) runPass(interval time.Duration) {
 	s.lock.Lock()
 	defer s.lock.Unlock()
 	if s.setInputDelay != nil {
-		s.setInputDelay(getInputDelay(interval))
+		s.setInputDelay(pacing.GetInputDelay(interval))
 	}
 	failpoint.BlockWhileEnabled("stall-selection")
-	s.rib.importer.scheduler.startPass()
+	s.rib.importer.scheduler.StartPass()
 	defer s.rib.importer.finishPass()
 	if s.isLoading.Load() {
 		s.applyNonstopRouting()
@@ -183,8 +188,8 @@ func (s *selector) runPass(interval time.Duration) {
 	if s.rib.hasOutdatedPrefixes() {
 		s.rib.reselector.wake.Notify()
 	}
-	if now := time.Now(); s.rib.pacer.isSuspended(now) || now.Before(s.reclamationTime) {
-		time.AfterFunc(pacingSuspension, s.wake.Notify) // Reclamation can wait.
+	if now := time.Now(); s.rib.pacer.IsSuspended(now) || now.Before(s.reclamationTime) {
+		time.AfterFunc(pacing.Suspension, s.wake.Notify) // Reclamation can wait.
 		return
 	}
 	for _, table := range s.rib.tables {
@@ -192,7 +197,7 @@ func (s *selector) runPass(interval time.Duration) {
 		table.scheduleCompaction()
 		table.scheduleReclamation()
 		table.reclaimMemory()
-		table.limitRetainedPrefixes()
+		table.limitReferencedPrefixes()
 		table.recordPathCounts()
 	}
 }
@@ -205,13 +210,14 @@ func (s *selector) applyNonstopRouting() {
 	if s.programsAttributes == isEnabled {
 		return
 	}
-	if s.programsAttributes = isEnabled; isEnabled {
+	s.programsAttributes = isEnabled
+	if isEnabled {
 		r.publisher.closeSharedSequence()
 	}
 	r.publisher.addBarrier(func() {
 		r.publisher.tracksSequences.Store(isEnabled)
 		for _, table := range r.tables {
-			table.export.wakeMembers()
+			table.export.WakeMembers()
 		}
 	})
 }
@@ -242,32 +248,31 @@ func (s *selector) selectAbandonedEntries() {
 // mustInterrupt reports whether more urgent work waits for the running pass.
 func (s *selector) mustInterrupt() bool {
 	r := s.rib
-	return s.lock.hasWaiter.Load() || r.tables[route.IPv4].hasAbandonedEntries.Load() || r.tables[route.IPv6].hasAbandonedEntries.Load()
+	return s.lock.HasWaiter() || r.tables[route.IPv4].hasAbandonedEntries.Load() || r.tables[route.IPv6].hasAbandonedEntries.Load()
 }
 
 func (t *table) selectPending() {
 	selector := &t.rib.selector
-	t.updateTransferred()
 	t.pruneUrgent()
 	defer t.pruneUrgent()
 	selector.ids = t.takeDirty(selector.ids[:0])
-	defer t.urgent.isOpen.Store(false)
+	defer t.urgent.Close()
 	if len(selector.ids) > t.getRoundSize() || t.needsSelectAll {
-		t.urgent.open()
+		t.urgent.Open()
 	}
 	for _, ids := range t.splitByPriority(selector.ids) {
 		t.selectInterruptibly(ids, true)
 	}
 	if t.needsSelectAll {
 		t.needsSelectAll = false
-		selector.ids = resize(selector.ids, int(t.index.GetIDLimit()))
+		selector.ids = hotloop.Resize(selector.ids, int(t.index.GetIDLimit()))
 		for id := range selector.ids {
 			selector.ids[id] = uint32(id)
 		}
 		t.selectInterruptibly(selector.ids, false)
-		selector.reclamationTime = time.Now().Add(pacingSuspension)
+		selector.reclamationTime = time.Now().Add(pacing.Suspension)
 	}
-	t.export.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
+	t.isRestarting.Store(t.isRecovering || t.unresolvedCount > 0)
 }
 
 // splitByPriority divides a large pass into the installed prefixes without a
@@ -321,7 +326,7 @@ func (t *table) getCostlyBatchSize() int {
 // urgent prefixes and to each waiter for the selection lock.
 func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 	selector, scheduler := &t.rib.selector, &t.rib.importer.scheduler
-	defer scheduler.reportSelection(0, 0)
+	defer scheduler.ReportSelection(0, 0)
 	for isLong, start := len(ids) > t.getRoundSize(), time.Now(); len(ids) > 0; {
 		selector.selectAbandonedEntries()
 		t.selectUrgent()
@@ -335,29 +340,29 @@ func (t *table) selectInterruptibly(ids []uint32, isDirty bool) {
 		remaining := t.selectPrefixes(round, isDirty, maxWorkerCount, func() bool {
 			return mustStop() || time.Since(roundStart) > maxRoundTime
 		})
-		if !t.urgent.isOpen.Load() && time.Since(start) > maxRoundTime && len(round)-len(remaining) < len(ids) {
-			t.urgent.open() // Costly paths make a pass long too.
+		if !t.urgent.IsOpen() && time.Since(start) > maxRoundTime && len(round)-len(remaining) < len(ids) {
+			t.urgent.Open() // Costly paths make a pass long too.
 		}
-		if selector.setInputDelay != nil && time.Since(start) > maxPassInterval {
-			selector.setInputDelay(getInputDelay(maxPassInterval))
+		if selector.setInputDelay != nil && time.Since(start) > pacing.MaxPassInterval {
+			selector.setInputDelay(pacing.GetInputDelay(pacing.MaxPassInterval))
 		}
 		selectedCount := len(round) - len(remaining)
 		ids = ids[selectedCount:]
 		switch {
 		case isInBackground:
-			scheduler.reportSelection(0, 0) // The active processor's import waits for the standby's.
+			scheduler.ReportSelection(0, 0) // The active processor's import waits for the standby's.
 		case len(ids) > 0 && !t.isRecovering:
-			scheduler.reportSelection(selectedCount, len(ids))
+			scheduler.ReportSelection(selectedCount, len(ids))
 		}
-		selector.lock.yield()
+		selector.lock.Yield()
 	}
 }
 
 // selectAtOnce selects ids, which must ascend strictly, without interruption.
 func (t *table) selectAtOnce(ids []uint32) {
 	if scheduler := &t.rib.importer.scheduler; len(ids) > selectionBatchSize {
-		scheduler.reportUrgentBacklog(len(ids))
-		defer scheduler.reportUrgentBacklog(0)
+		scheduler.ReportUrgentBacklog(len(ids))
+		defer scheduler.ReportUrgentBacklog(0)
 	}
 	for len(ids) > 0 {
 		ids = t.selectPrefixes(ids, true, t.rib.coreCount, func() bool { return false })
@@ -393,14 +398,16 @@ func (t *table) selectPrefixes(ids []uint32, isDirty bool, maxWorkerCount int, m
 				w.reclassifier.reclassifyPrefixes(t, batch)
 			}
 			if batchStart := time.Now(); len(batch) > 0 {
-				if w.selectBatch(batch); len(batch) >= minCostlyBatchSize {
+				w.selectBatch(batch)
+				if len(batch) >= minCostlyBatchSize {
 					t.rib.selector.prefixCost.Store(int64(time.Since(batchStart)) / int64(len(batch)))
 				}
 			}
 			t.rib.selector.batchCount.Add(1)
 		}
 	})
-	if t.publishCounts(); needsRecordCheck.Load() {
+	t.publishCounts()
+	if needsRecordCheck.Load() {
 		t.limitRecords()
 	}
 	return ids[min(int(takenCount.Load()), len(ids)):]

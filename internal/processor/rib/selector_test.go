@@ -30,7 +30,7 @@ func TestConfigurationDoesNotWaitForTheWholePass(t *testing.T) {
 			return
 		}
 		go r.runBetweenBatches(func() { countAtTurn <- programmedCount.Load() })
-		for !r.selector.lock.hasWaiter.Load() {
+		for !r.selector.lock.HasWaiter() {
 			runtime.Gosched()
 		}
 	}}})
@@ -46,7 +46,7 @@ func TestConfigurationDoesNotWaitForTheWholePass(t *testing.T) {
 	}
 }
 
-func TestNewAndWithdrawnPrefixesOvertakeALongPass(t *testing.T) {
+func TestNewAndWithdrawnPrefixesPreemptALongPass(t *testing.T) {
 	const tableSize = 3 * flushSize
 	prefixes, path := makePrefixes(0, tableSize+1), testPath{port: route.FirstPort}
 	withdrawn, added := prefixes[0], prefixes[tableSize]
@@ -86,14 +86,14 @@ func TestPromotionFinishesTheBackgroundPassOfAStandby(t *testing.T) {
 		session.announce(t, testPath{port: route.FirstPort}, prefixes...)
 		table.mutex.Lock() // The pass stops in its first batch.
 	})
-	for !table.urgent.isOpen.Load() {
+	for !table.urgent.IsOpen() {
 		runtime.Gosched()
 	}
 	assertEqual(t, "mayRunInBackground without a barrier", r.selector.mayRunInBackground(), true)
 	r.selector.addBarrier(func() {})
 	assertEqual(t, "mayRunInBackground with a barrier", r.selector.mayRunInBackground(), false)
 	go func() {
-		for !r.selector.lock.hasWaiter.Load() {
+		for !r.selector.lock.HasWaiter() {
 			runtime.Gosched()
 		}
 		table.mutex.Unlock()

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/route"
 )
 
@@ -31,35 +33,35 @@ func (u *usedPorts) add(port route.PortID) {
 	if port != route.NoPort && !u.all.Has(uint32(port)) {
 		u.all.Add(uint32(port))
 		u.list = append(u.list, port)
-		u.attachedCount += countTrue(port.IsDynamic())
+		u.attachedCount += hotloop.CountTrue(port.IsDynamic())
 	}
 }
 
 // storeDetails moves to the set what class, an exact one, leaves to it, and returns the rest.
 // It does not repeat a store, because selection may be reading the element.
-func (in *adjRIBIn) storeDetails(setID uint32, class pathClass, originatorID uint32) pathClass {
+func (in *adjRIBIn) storeDetails(setID uint32, class pathclass.Class, originatorID uint32) pathclass.Class {
 	in.addUsedPort(class)
-	if !class.flags.has(classHasOriginator | classHasSetPort) {
+	if !class.Flags.Has(pathclass.HasOriginator | pathclass.HasSetPort) {
 		return class
 	}
 	in.details.Grow(int(setID) + 1)
 	details := in.details.At(setID)
-	if class.flags.has(classHasOriginator) && details.originatorID != originatorID {
+	if class.Flags.Has(pathclass.HasOriginator) && details.originatorID != originatorID {
 		details.originatorID = originatorID
 	}
-	if class.flags.has(classHasSetPort) {
-		if details.port != class.port {
-			details.port = class.port
+	if class.Flags.Has(pathclass.HasSetPort) {
+		if details.port != class.Port {
+			details.port = class.Port
 		}
-		class.port = route.NoPort
+		class.Port = route.NoPort
 	}
 	return class
 }
 
-func (in *adjRIBIn) addUsedPort(class pathClass) {
-	in.ports.add(class.port)
-	if !class.flags.has(classHasSetPort) {
-		in.ports.inClasses.Add(uint32(class.port))
+func (in *adjRIBIn) addUsedPort(class pathclass.Class) {
+	in.ports.add(class.Port)
+	if !class.Flags.Has(pathclass.HasSetPort) {
+		in.ports.inClasses.Add(uint32(class.Port))
 	}
 }
 
@@ -69,8 +71,8 @@ func (in *adjRIBIn) copyDetails(evaluator *pathEvaluator, id, cell, setID uint32
 		return
 	}
 	class, originatorID := evaluator.getExactClass(&in.view, id, cell), uint32(0)
-	if class.flags.has(classHasOriginator) {
-		originatorID = in.details.At(getSetID(cell)).originatorID
+	if class.Flags.Has(pathclass.HasOriginator) {
+		originatorID = in.details.At(pathclass.GetSetID(cell)).originatorID
 	}
 	in.storeDetails(setID, class, originatorID)
 }
@@ -92,11 +94,11 @@ func (in *adjRIBIn) compactDetails(isLive []bool) (previous paged.Array[setDetai
 	return previous
 }
 
-// getClass returns the class of cell with its port. That of overflowClassIndex has none.
-func (v *adjRIBInView) getClass(cell uint32) pathClass {
-	class := v.classes[getClassIndex(cell)]
-	if class.flags.has(classHasSetPort) {
-		class.port = v.details.At(getSetID(cell)).port
+// getClass returns the class of cell with its port. That of pathclass.OverflowIndex has none.
+func (v *adjRIBInView) getClass(cell uint32) pathclass.Class {
+	class := v.classes[pathclass.GetIndex(cell)]
+	if class.Flags.Has(pathclass.HasSetPort) {
+		class.Port = v.details.At(pathclass.GetSetID(cell)).port
 	}
 	return class
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
 )
 
@@ -23,7 +24,7 @@ func runWithGroup(t *testing.T, test func(*testGroup)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &testGroup{t: t, RIB: New(Options{Settings: testSettings, FIB: newMapFIB()}), prefixes: makePrefixes(0, groupTableSize)}
 		defer g.Close()
-		g.exporter.limits.batchSize, g.exporter.limits.maxWriteSize = groupTableSize/6, defaultExportLimits.minWriteSize
+		g.exporter.Limits.BatchSize, g.exporter.Limits.MaxWriteSize = groupTableSize/6, export.DefaultLimits.MinWriteSize
 		g.SetPorts(makePorts(groupMemberCount))
 		for index := range g.neighbors {
 			g.neighbors[index] = g.AddNeighbor(makeNeighborConfig(index))
@@ -56,17 +57,17 @@ func (g *testGroup) listOwnPrefixes(index, count int) (own []route.Prefix) {
 // assertCounts reports the batches and the encoded prefixes of change, after which every neighbor must have its table.
 func (g *testGroup) assertCounts(maxBatchCount, maxEncodedCount int, change func()) {
 	g.t.Helper()
-	batchCount, encodedCount := g.exporter.batchCount.Load(), g.exporter.encodedPrefixCount.Load()
+	batchCount, encodedCount := g.exporter.GetBatchCount(), g.exporter.GetEncodedPrefixCount()
 	change()
 	waitUntilIdle()
 	for _, session := range g.sessions {
 		session.receiver.setBlocked(false)
 	}
 	waitUntilIdle()
-	if count := int(g.exporter.batchCount.Load() - batchCount); count > maxBatchCount {
+	if count := int(g.exporter.GetBatchCount() - batchCount); count > maxBatchCount {
 		g.t.Errorf("the export took %d batches, expected at most %d", count, maxBatchCount)
 	}
-	if count := int(g.exporter.encodedPrefixCount.Load() - encodedCount); count > maxEncodedCount {
+	if count := int(g.exporter.GetEncodedPrefixCount() - encodedCount); count > maxEncodedCount {
 		g.t.Errorf("the export encoded %d prefixes, expected at most %d", count, maxEncodedCount)
 	}
 	for index, session := range g.sessions {
@@ -96,7 +97,7 @@ func (g *testGroup) startTransfers(whileAbsent func(index int)) {
 func TestOwnWithdrawalsLeaveTheTransferShared(t *testing.T) {
 	const wonCount, winnerCount = 400, groupMemberCount - 1
 	runWithGroup(t, func(g *testGroup) {
-		g.assertCounts(partCount+3*winnerCount, groupTableSize+wonCount*winnerCount, func() {
+		g.assertCounts(export.PartCount+3*winnerCount, groupTableSize+wonCount*winnerCount, func() {
 			g.startTransfers(func(int) {})
 			for index := range winnerCount {
 				g.winPrefixes(index, wonCount)
@@ -107,7 +108,7 @@ func TestOwnWithdrawalsLeaveTheTransferShared(t *testing.T) {
 }
 
 func TestBurstIsEncodedOnceForItsNewSources(t *testing.T) {
-	const wonCount, winnerCount = 2 * maxImmediateCount, groupMemberCount - 1
+	const wonCount, winnerCount = 2 * export.MaxImmediateCount, groupMemberCount - 1
 	runWithGroup(t, func(g *testGroup) {
 		// A burst takes up to three publications, each with a shared and a private batch.
 		g.assertCounts(6*winnerCount, wonCount*winnerCount, func() {
@@ -126,8 +127,8 @@ func TestTransfersAreSharedDespiteUrgentChangesOfEachMember(t *testing.T) {
 			g.winPrefixes(index, wonCount)
 		}
 		waitUntilIdle()
-		// A repair is owed to the neighbors that have left before it, except for its previous source.
-		g.assertCounts(partCount+6*groupMemberCount, groupTableSize*3/2, func() {
+		// A repair is pending for the neighbors that have left before it, except for its previous source.
+		g.assertCounts(export.PartCount+6*groupMemberCount, groupTableSize*3/2, func() {
 			g.startTransfers(func(index int) { g.sessions[index].withdraw(g.t, g.listOwnPrefixes(index, wonCount)...) })
 		})
 	})

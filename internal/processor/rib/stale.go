@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/pathclass"
 	"nsfr/internal/wire/route"
 )
 
@@ -20,6 +21,10 @@ func (n *Neighbor) ExpectPaths(family route.Family, count int) {
 func (n *Neighbor) MarkStale(family route.Family) {
 	in, publishesMarks := n.received[family], false
 	in.modify(func() {
+		in.isExpiryImminent = in.isExpiryImminent && in.staleCount > 0 // A standby sees no sweep of zero routes.
+		if in.isExpiryImminent {
+			in.markAllDirty()
+		}
 		in.markAllStale()
 		publishesMarks = in.publishesMarks
 	})
@@ -52,6 +57,21 @@ func (n *Neighbor) PublishRecoveryMarks(family route.Family) {
 		in.programStaleMarks()
 	})
 }
+
+// PrepareExpiry makes each stale path of family lose to another neighbor's copy, until the next sweep or flush. At the
+// deadline the cards then have no entry that they would move to its backup, or remove, although its next hop is still right.
+func (n *Neighbor) PrepareExpiry(family route.Family) {
+	in := n.received[family]
+	in.modify(func() {
+		if in.staleCount > 0 && !in.isExpiryImminent {
+			in.isExpiryImminent = true
+			in.markAllDirty()
+		}
+	})
+}
+
+// isAboutToExpire needs the path of id to exist.
+func (in *adjRIBIn) isAboutToExpire(id uint32) bool { return in.isExpiryImminent && in.isStale(id) }
 
 // SweepStale deletes the stale routes of family and returns their number. It
 // also resolves the unresolved entries whose source is this neighbor.
@@ -137,11 +157,12 @@ func (in *adjRIBIn) isStale(id uint32) bool {
 // refreshPaths clears the stale mark of ids, whose cells were previous.
 func (in *adjRIBIn) refreshPaths(ids, previous []uint32) {
 	for start, end := 0, 0; start < len(ids); start = end {
-		if end = start + 1; previous[start] == 0 {
+		end = start + 1
+		if previous[start] == 0 {
 			in.refreshed.Add(ids[start])
 			continue
 		}
-		if !in.publishesMarks {
+		if !in.publishesMarks && !in.isExpiryImminent {
 			for end < len(ids) && previous[end] != 0 {
 				end++
 			}
@@ -171,7 +192,8 @@ func (in *adjRIBIn) deleteExpiringPaths() int {
 	} else if in.staleCount > 0 {
 		in.deletePaths(in.listExpiringPaths())
 	}
-	if in.publishesMarks = false; in.staleCount == 0 {
+	in.publishesMarks, in.isExpiryImminent = false, false
+	if in.staleCount == 0 {
 		in.refreshed = bitset.Set{}
 	}
 	return pathCount - in.paths.Len()
@@ -207,8 +229,8 @@ func (in *adjRIBIn) deleteAllPaths() {
 	in.paths.Release()
 	in.reportFlush()
 	in.sets.ClearAnnotations()
-	in.publishesMarks = false
-	in.classes, in.acceptedCount, in.staleCount, in.refreshed = newClassTable(), 0, 0, bitset.Set{}
+	in.publishesMarks, in.isExpiryImminent = false, false
+	in.classes, in.acceptedCount, in.staleCount, in.refreshed = pathclass.NewTable(), 0, 0, bitset.Set{}
 }
 
 // stopAwaiting declares that the neighbor will resend no unresolved entry.
@@ -224,4 +246,19 @@ func (in *adjRIBIn) stopAwaiting() {
 func (t *table) reportAbandonedEntries() {
 	t.hasAbandonedEntries.Store(true)
 	t.rib.selector.wake.Notify()
+}
+
+// MarkExpired states that the neighbor's next sweep or flush of family follows a
+// missed deadline, so that its withdrawals are due within 2 s. Neither
+// HoldWithdrawals nor pacing delays them.
+func (n *Neighbor) MarkExpired(family route.Family) {
+	n.received[family].hasMissedDeadline.Store(true)
+	n.rib.tables[family].export.MarkExpired(n.source)
+	n.rib.suspendPacing()
+}
+
+// SetExpiryDue states whether the withdrawals of expired routes are pending. Table
+// transfers are not imported meanwhile, and so cause no export either.
+func (r *RIB) SetExpiryDue(isDue bool) {
+	r.importer.scheduler.SetExpiryDue(isDue)
 }

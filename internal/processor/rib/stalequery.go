@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
 )
 
@@ -68,7 +69,8 @@ func (n *Neighbor) QueryUnresolved(family route.Family) {
 // that it has withdrawn since the first call. Call it periodically until IgnoreQueries.
 func (n *Neighbor) AnswerQueries(family route.Family) {
 	in := n.received[family]
-	if in.queries.isOpen.Store(true); in.queries.getUnanswered().Len() == 0 {
+	in.queries.isOpen.Store(true)
+	if in.queries.getUnanswered().Len() == 0 {
 		return
 	}
 	n.rib.runBetweenBatches(func() {
@@ -102,31 +104,20 @@ func (in *adjRIBIn) releaseQueries(ids *bitset.Set) {
 // ids, even if that is a withdrawal of nothing. It returns those that need no further call.
 // The caller holds the selection lock.
 func (in *adjRIBIn) restatePrefixes(ids *bitset.Set, matches func(*prefixState) bool) *bitset.Set {
-	t, e, finished := in.table, &in.table.export, new(bitset.Set)
-	t.rib.access.Lock() // It keeps Export from using out.advertised.
-	defer t.rib.access.Unlock()
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	out := in.neighbor.sent[t.family].Load()
-	if out == nil || out.group == nil {
-		return finished
-	}
-	for id := range ids.All() {
-		if state := t.states.At(id); !matches(state) || state.attributeID != *e.attributeIDs.At(id) || e.outdated.Has(id) {
-			continue
+	t, finished := in.table, new(bitset.Set)
+	in.neighbor.output.Restate(t.family, func(restater export.Restater) {
+		for id := range ids.All() {
+			state := t.states.At(id)
+			if !matches(state) || !restater.IsPublished(id, state.attributeID) {
+				continue
+			}
+			finished.Add(id)
+			isQuery, needsAnswer := state.flags.has(flagUnresolved), !restater.IsSentAnyway(id)
+			if !in.queries.sent.Has(id) && (isQuery || needsAnswer) {
+				in.queries.sent.Add(id)
+				restater.Send(id, isQuery || state.entry.Source == route.NoSource)
+			}
 		}
-		// A prefix that is advertised, or whose withdrawal is due, needs no answer, because the stream sends it anyway.
-		isDue := !e.present.Has(id) && (out.earlier.Has(id) || out.getAdditions().Has(id))
-		isQuery := t.states.At(id).flags.has(flagUnresolved)
-		if finished.Add(id); in.queries.sent.Has(id) || !isQuery && (out.advertised.Has(id) || isDue) {
-			continue
-		}
-		in.queries.sent.Add(id)
-		out.advertised.Add(id)
-		if out.backlogs[priorityUrgent].extend(e.position).Add(id); isQuery || t.states.At(id).entry.Source == route.NoSource {
-			e.hold.exemptPrefix(id)
-		}
-	}
-	out.wake.Notify()
+	})
 	return finished
 }

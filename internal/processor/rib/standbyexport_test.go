@@ -10,7 +10,7 @@ import (
 func TestSuccessorWithdrawsRoutesThatItsStandbyHadNoTimeToRecord(t *testing.T) {
 	runWithStandby(t, customerPrefixes, func(t *testing.T, r *testRouter, s *testStandby) {
 		waitUntilIdle()
-		s.exporter.recordingDeadline.Store(new(time.Now()))
+		s.exporter.SetRecordingDeadline(new(time.Now()))
 		added := makePrefixes(1500, 20_000)
 		s.sessions[0].announce(t, makePath(0, 1), added...)
 		r.announce(0, added...)

@@ -1,9 +1,8 @@
 package rib
 
 import (
-	"sync/atomic"
-
-	"nsfr/internal/platform/wait"
+	"nsfr/internal/processor/rib/export"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
 )
@@ -14,15 +13,8 @@ type Stream struct {
 	rib        *RIB
 	neighbor   *Neighbor
 	parameters SessionParameters
-	// sent has one element for each negotiated family.
-	sent []*adjRIBOut
-	wake wait.Signal
-	// firstWriteSize is small for a table transfer, whose reader may be slow.
-	firstWriteSize int
-	// hasUrgentOutput is set while Export has encoded an urgent change but not written it.
-	hasUrgentOutput atomic.Bool
-	// isDetached makes Import discard its routes.
-	isDetached atomic.Bool
+	// output is detached when the stream closes, or earlier. Import then discards its routes.
+	output *export.Stream
 	// closed is closed by closeStream.
 	closed chan struct{}
 	input  *streamInput
@@ -39,26 +31,22 @@ func (n *Neighbor) Open(parameters SessionParameters) *Stream {
 	n.needsReset.Store(false)
 	parameters.MaxMessageSize = max(parameters.MaxMessageSize, bgp.MaxMessageLength)
 	n.stream = &Stream{
-		rib:            n.rib,
-		neighbor:       n,
-		firstWriteSize: n.rib.exporter.limits.minWriteSize,
-		parameters:     parameters,
-		wake:           wait.NewSignal(),
-		closed:         make(chan struct{}),
-		input:          newStreamInput(parameters),
+		rib:        n.rib,
+		neighbor:   n,
+		parameters: parameters,
+		closed:     make(chan struct{}),
+		input:      newStreamInput(parameters),
 	}
+	n.stream.output = n.output.NewStream(export.Parameters{
+		Families: parameters.Families, FourByteAS: parameters.FourByteAS, MaxMessageSize: parameters.MaxMessageSize,
+	}, n.stream.closed)
 	for family, in := range n.received {
 		in.modify(func() { in.setRouterID(parameters.RouterID) })
-		if parameters.Families[family] {
-			out := &adjRIBOut{table: in.table, stream: n.stream, wake: n.stream.wake}
-			n.stream.sent = append(n.stream.sent, out)
-		} else {
+		if !parameters.Families[family] {
 			n.ClearAdvertisedStale(route.Family(family))
 		}
 	}
-	for _, out := range n.stream.sent {
-		n.sent[out.table.family].Store(out)
-	}
+	n.stream.output.Attach()
 	n.stream.joinGroups()
 	return n.stream
 }
@@ -69,34 +57,11 @@ func (s *Stream) Close() {
 	s.neighbor.mutex.Lock()
 	defer s.neighbor.mutex.Unlock()
 	if s.neighbor.stream == s {
-		if s.neighbor.closeStream(); s.hidesPaths {
+		s.neighbor.closeStream()
+		if s.hidesPaths {
 			s.setHidden(false, (*adjRIBIn).deleteAllPaths)
 		}
 	}
-}
-
-// AllowEndOfRIB makes Export send the marker of family, once, behind everything
-// that was imported or requested before the call. It does not block.
-func (s *Stream) AllowEndOfRIB(family route.Family) {
-	if out := s.findAdjRIBOut(family); out != nil && !out.isEndOfRIBRequested.Swap(true) {
-		s.rib.callWhenPublished(out.scheduleEndOfRIB)
-	}
-}
-
-// Refresh sends every route of family again (RFC 2918).
-func (s *Stream) Refresh(family route.Family) {
-	s.RefreshFor(family, 0)
-}
-
-// HasUrgentChanges reports whether the neighbor's stream has yet to write the
-// withdrawal or replacement of a route that no longer exists.
-func (n *Neighbor) HasUrgentChanges() bool {
-	for family := range n.sent {
-		if out := n.sent[family].Load(); out != nil && (out.hasUrgentTask() || out.stream.hasUrgentOutput.Load()) {
-			return true
-		}
-	}
-	return false
 }
 
 // HidePaths keeps the neighbor's paths out of selection until it is called with false.
@@ -114,61 +79,23 @@ func (s *Stream) setHidden(isHidden bool, reveal func(*adjRIBIn)) {
 	s.hidesPaths = isHidden
 	for _, in := range s.neighbor.received {
 		in.modify(func() {
-			if in.isHidden = isHidden; !isHidden {
+			in.isHidden = isHidden
+			if !isHidden {
 				reveal(in)
 			}
 		})
 	}
 }
 
-func (s *Stream) findAdjRIBOut(family route.Family) *adjRIBOut {
-	for _, out := range s.sent {
-		if out.table.family == family {
-			return out
-		}
-	}
-	return nil
-}
-
-func (s *Stream) isClosed() bool {
-	select {
-	case <-s.closed:
-		return true
-	default:
-		return false
-	}
-}
+func (s *Stream) isClosed() bool { return hotloop.IsClosed(s.closed) }
 
 // joinGroups moves the stream to the update groups that match the neighbor's
 // config. The caller holds the neighbor's mutex.
 func (s *Stream) joinGroups() {
-	config, local := &s.neighbor.config, s.rib.topology.Load().settings.getIdentity()
-	for _, out := range s.sent {
-		out.joinGroup(bgp.EncodeNextHop(config.LocalNextHops[out.table.family]), out.newExportRules(config, local))
-	}
+	s.output.Configure(s.rib.newExportConfig(&s.neighbor.config))
 	if s.rib.isStandby.Load() {
 		s.rib.publisher.wake.Notify()
 	}
-}
-
-func (out *adjRIBOut) newExportRules(config *NeighborConfig, local identity) *exportRules {
-	return out.table.newExportRules(config, local, &out.stream.parameters)
-}
-
-func (t *table) newExportRules(config *NeighborConfig, local identity, parameters *SessionParameters) *exportRules {
-	isInternal := config.AS == local.as
-	return &exportRules{policy: t.bindPolicy(config.Export), key: groupKey{
-		local:                 local,
-		policy:                config.Export.GetFingerprint(),
-		maxMessageSize:        parameters.MaxMessageSize,
-		hasFourByteAS:         parameters.FourByteAS,
-		isInternal:            isInternal,
-		isClient:              isInternal && config.ReflectorClient,
-		keepsNextHop:          isInternal && !config.NextHopSelf,
-		keepsReflectedNextHop: config.IsLoopback,
-		isDrained:             config.DrainsExport,
-		nextHopSize:           len(bgp.EncodeNextHop(config.LocalNextHops[t.family])),
-	}}
 }
 
 // closeStream closes the current stream, if any. The caller holds n.mutex.
@@ -177,21 +104,6 @@ func (n *Neighbor) closeStream() {
 		return
 	}
 	close(n.stream.closed)
-	n.stream.detach()
+	n.stream.output.Detach()
 	n.stream = nil
-}
-
-// detach separates the stream from the tables. The caller holds the neighbor's mutex.
-func (s *Stream) detach() {
-	if s.isDetached.Swap(true) {
-		return
-	}
-	for _, out := range s.sent {
-		out.chunkMutex.Lock()
-		out.table.export.mutex.Lock()
-		s.neighbor.sent[out.table.family].Store(nil)
-		out.endConnection()
-		out.table.export.mutex.Unlock()
-		out.chunkMutex.Unlock()
-	}
 }

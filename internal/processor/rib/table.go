@@ -7,20 +7,27 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/bitset"
+	"nsfr/internal/processor/rib/export"
+	"nsfr/internal/processor/rib/fairqueue"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/processor/rib/intern"
+	"nsfr/internal/processor/rib/mirror"
 	"nsfr/internal/processor/rib/paged"
+	"nsfr/internal/processor/rib/pathclass"
+	"nsfr/internal/processor/rib/policycache"
 	"nsfr/internal/processor/rib/prefixindex"
 	"nsfr/internal/wire/route"
 )
 
 // table is the Loc-RIB of one address family.
 type table struct {
-	rib         *RIB
-	family      route.Family
-	index       *prefixindex.Index
-	memberships membershipRegistry
-	export      exportTable
+	rib      *RIB
+	family   route.Family
+	index    *prefixindex.Index
+	policies policycache.Registry
+	export   *export.Table
 
 	// filters holds, for each prefix, the lowest preference at which a path can
 	// affect the best or the backup path, or a value of getPinnedFilter. The
@@ -33,11 +40,11 @@ type table struct {
 	// dirty has one bit for each prefix that awaits selection.
 	dirty    paged.Array[atomic.Uint64]
 	hasDirty atomic.Bool
-	urgent   urgentQueue
-	// transferred holds further prefixes that await selection. takeDirty removes its own from it.
-	transferred transferSet
+	urgent   fairqueue.Queue
 	// isCompactionScheduled is set by scheduleCompaction until it sets isCompactionDue.
 	isCompactionScheduled, isCompactionDue atomic.Bool
+	// isRestarting is set while the table is in recovery mode or has unresolved entries.
+	isRestarting atomic.Bool
 	// hasAbandonedEntries requests selectAbandonedEntries.
 	hasAbandonedEntries atomic.Bool
 	// hasChangedImport is nil, or the argument of RIB.RestrictExport in this epoch.
@@ -54,9 +61,9 @@ type table struct {
 	// maybeUnresolved includes every prefix with flagUnresolved.
 	maybeUnresolved bitset.Set
 	// mirror is nil unless the RIB is a standby.
-	mirror *mirror
+	mirror *comparedMirror
 	// inheritedEntries keeps its entries while isPromoting is set or any is unresolved.
-	inheritedEntries paged.Array[mirroredEntry]
+	inheritedEntries paged.Array[mirror.Entry]
 	isPromoting      bool
 	promotionPass    promotionPass
 	// lateInputs holds those that have suspect prefixes in this table.
@@ -70,7 +77,11 @@ type table struct {
 	// either, except that a selection worker reads only its own states unlocked.
 	mutex  sync.Mutex
 	states paged.Array[prefixState]
-	// attributes holds the records of appendBestPath.
+	// retagged holds the outdated prefixes for whose installed path a commit has changed only the communities.
+	// Within a commit, retaggedSources holds the sources of such paths, and markAllOutdated has covered markedIDCount IDs.
+	retagged, retaggedSources bitset.Set
+	markedIDCount             uint32
+	// attributes holds the records of bestpath.Append.
 	attributes intern.Store
 	// replacedCount bounds the number of unreferenced records in attributes.
 	replacedCount int
@@ -142,32 +153,30 @@ func newTable(r *RIB, family route.Family, isRecovering bool) *table {
 		attributes:   intern.NewStore(&r.pool),
 		isRecovering: isRecovering,
 	}
-	t.transferred.words = paged.NewSharedArray[atomic.Uint64](&r.pool, prefixindex.Capacity/64)
-	t.export.attributeIDs = paged.NewSharedArray[uint32](&r.pool, prefixindex.Capacity)
-	t.export.groups = make(map[groupID]*updateGroup)
+	t.export = r.exporter.NewTable(family, t, &t.policies, &r.pool)
 	if r.isStandby.Load() {
 		t.mirror = newMirror(t)
 	}
 	t.publishCounts()
-	t.export.isRestarting.Store(isRecovering)
+	t.isRestarting.Store(isRecovering)
 	t.index = prefixindex.New(&r.pool, family, func(idCount int) {
 		t.filters.Grow(idCount)
 		t.minTieBreaks.Grow(idCount)
 		t.dirty.Grow(idCount / 64)
-		t.transferred.words.Grow(idCount / 64)
 		t.states.Grow(idCount)
-		t.export.attributeIDs.Grow(idCount)
+		t.export.Grow(idCount)
 	})
-	t.memberships.origins.index = t.index
+	t.policies.SetIndex(t.index)
+	t.export.SetIndex(t.index)
 	return t
 }
 
 // outdatedFilter passes every path. Unlike 0, it does not make those of a table transfer urgent.
-const outdatedFilter = maxPreference + 1 + uint32(route.NoSource)
+const outdatedFilter = pathclass.MaxPreference + 1 + uint32(route.NoSource)
 
 // getPinnedFilter returns the filter that passes the paths of source and no other.
 func getPinnedFilter(source route.SourceID) uint32 {
-	return maxPreference + 1 + uint32(source)
+	return pathclass.MaxPreference + 1 + uint32(source)
 }
 
 // setFilter makes the filter of id pass the paths whose score can reach threshold.
@@ -191,26 +200,19 @@ func (t *table) markDirty(id uint32) {
 	t.setDirtyBits(id/64, 1<<(id%64))
 }
 
-// markEachDirty is markDirty for each of ids. scratch is as long as ids.
+// markEachDirty is markDirty for each of ids, with one atomic operation for
+// those in a row that share a word. scratch is as long as ids.
 func (t *table) markEachDirty(ids, scratch []uint32) {
-	if setEachBit(&t.dirty, ids, scratch); len(ids) > 0 && !t.hasDirty.Load() {
-		t.hasDirty.Store(true)
-	}
-}
-
-// setEachBit needs one atomic operation for the ids in a row that share a word.
-func setEachBit(words *paged.Array[atomic.Uint64], ids, scratch []uint32) {
 	wordIndexes := scratch[:len(ids)]
 	for position, id := range ids {
 		wordIndexes[position] = id / 64
 	}
-	words.Prefetch(wordIndexes)
+	t.dirty.Prefetch(wordIndexes)
 	var mask uint64
 	for position, wordIndex := range wordIndexes {
-		if mask |= 1 << (ids[position] % 64); position+1 == len(ids) || wordIndexes[position+1] != wordIndex {
-			if word := words.At(wordIndex); word.Load()&mask != mask {
-				word.Or(mask)
-			}
+		mask |= 1 << (ids[position] % 64)
+		if position+1 == len(ids) || wordIndexes[position+1] != wordIndex {
+			t.setDirtyBits(wordIndex, mask)
 			mask = 0
 		}
 	}
@@ -251,11 +253,7 @@ func (t *table) takeDirty(ids []uint32) []uint32 {
 		if t.dirty.At(index).Load() == 0 {
 			continue
 		}
-		word := t.dirty.At(index).Swap(0)
-		if transferred := t.transferred.words.At(index); transferred.Load()&word != 0 {
-			transferred.And(^word)
-		}
-		for ; word != 0; word &= word - 1 {
+		for word := t.dirty.At(index).Swap(0); word != 0; word &= word - 1 {
 			ids = append(ids, index*64+uint32(bits.TrailingZeros64(word)))
 		}
 	}
@@ -272,7 +270,8 @@ func (t *table) setState(id uint32, next prefixState) {
 		t.replacedCount++
 		t.attributes.RecordReplacement(state.attributeID)
 	}
-	if *state = next; next.flags.has(flagUnresolved) {
+	*state = next
+	if next.flags.has(flagUnresolved) {
 		t.maybeUnresolved.Add(id)
 	}
 }
@@ -280,11 +279,16 @@ func (t *table) setState(id uint32, next prefixState) {
 // getChange returns the installed state of a prefix. The caller holds t.mutex.
 func (t *table) getChange(id uint32) route.Change {
 	state := t.states.At(id)
-	return route.Change{Prefix: t.index.GetPrefix(id), Entry: state.entry, Fingerprint: getFingerprint(&t.attributes.View, state.attributeID)}
+	return route.Change{Prefix: t.index.GetPrefix(id), Entry: state.entry, Fingerprint: t.getFingerprint(state.attributeID)}
 }
 
-// getRecords returns a view that is valid while the encoding lock is held shared.
-func (t *table) getRecords() intern.View {
+// getFingerprint accepts an attributeID of 0. The caller holds t.mutex, or the selection lock outside a parallel pass.
+func (t *table) getFingerprint(attributeID uint32) uint64 {
+	return bestpath.GetFingerprint(&t.attributes.View, attributeID)
+}
+
+// GetRecords returns a view that is valid while RIB.recordLock is held shared.
+func (t *table) GetRecords() intern.View {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.attributes.View
@@ -299,8 +303,8 @@ func (c *entryCounts) countState(state *prefixState, delta int) {
 		c.unresolvedCount += delta
 		counts := c.getUnresolvedCounts(source)
 		counts.total += delta
-		counts.pinned += delta * countTrue(state.flags.has(flagPinned))
-		c.unresolvedBySource = setElement(c.unresolvedBySource, int(source), counts)
+		counts.pinned += delta * hotloop.CountTrue(state.flags.has(flagPinned))
+		c.unresolvedBySource = hotloop.SetElement(c.unresolvedBySource, int(source), counts)
 	}
 }
 

@@ -1,28 +1,27 @@
 package rib
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/prefixindex"
 )
 
 const (
 	// defaultMaxRecordBytes leaves a quarter of a Loc-RIB's store for garbage, and for what arrives before a reset.
+	// Only the records up to bestpath.MaxOrdinarySize may use the last half of that reserve.
 	defaultMaxRecordBytes = 1536 << 20
-	// maxOrdinaryRecordSize is the size of the records that may use the last half of that reserve.
-	maxOrdinaryRecordSize = 512
-	// retentionTimeout is how long readers may retain more prefix IDs than getRetentionLimit allows.
-	retentionTimeout = 5 * time.Second
+	// referenceTimeout is how long readers may refer to more prefix IDs than getReferenceLimit allows.
+	referenceTimeout = 5 * time.Second
 )
 
 // tableLimiter is the state of the limits on what selection and export hold in one table.
 // The selection lock guards it, except for the atomic fields.
 type tableLimiter struct {
-	// retainedCount counts the prefixes without a path that a stream has yet to withdraw.
-	retainedCount atomic.Int64
+	// referencedCount counts the prefixes without a path that a stream has yet to withdraw.
+	referencedCount atomic.Int64
 	// It was measured at measurementTime, and has been above its limit since excessTime unless that is zero.
 	measurementTime, excessTime time.Time
 	// checkedRecordBytes is the size of the store of records at its last check.
@@ -33,71 +32,47 @@ type tableLimiter struct {
 	needsRecordCheck atomic.Bool
 }
 
-// getRetentionLimit returns the number of prefix IDs that streams may retain beyond the shared limit.
-func (l *limiter) getRetentionLimit() int64 {
+// getReferenceLimit returns the number of prefix IDs that streams may refer to beyond the shared limit.
+func (l *limiter) getReferenceLimit() int64 {
 	maxPrefixCount := l.maxPrefixCount.Load()
 	return min(addGarbageAllowance(maxPrefixCount), prefixindex.Capacity*31/32-addGarbageAllowance(maxPrefixCount))
 }
 
-// limitRetainedPrefixes keeps a neighbor that does not read from delaying the import of the
+// limitReferencedPrefixes keeps a neighbor that does not read from delaying the import of the
 // others, and resets it if that would take too many prefix IDs. It also ends the copies for which
 // import would wait. It needs the selection lock.
-func (t *table) limitRetainedPrefixes() {
+func (t *table) limitReferencedPrefixes() {
 	r, l := t.rib, &t.rib.importer.limiter
 	state := &l.tables[t.family]
-	state.retainedCount.Store(min(state.retainedCount.Load(), int64(t.unused.Len())))
+	state.referencedCount.Store(min(state.referencedCount.Load(), int64(t.unused.Len())))
 	if r.isStandby.Load() || int64(t.index.Len()) <= addGarbageAllowance(l.maxPrefixCount.Load()) {
 		state.excessTime = time.Time{}
 		return
 	}
 	if t.unused.Len() > 0 && l.isOverfull(t) {
 		l.copierPins.revokePins()
-		t.forgetStalePrefixes(&t.unused)
+		t.export.ForgetStalePrefixes(&t.unused)
 	}
 	now := time.Now()
 	if now.Sub(state.measurementTime) < reclamationRetryInterval/2 {
 		return
 	}
-	neighbors, shares, count := t.measureRetainedPrefixes()
-	state.retainedCount.Store(count)
-	switch state.measurementTime = now; {
-	case count <= l.getRetentionLimit():
+	outputs, shares, count := t.export.MeasureReferencedPrefixes(&t.unused)
+	state.referencedCount.Store(count)
+	state.measurementTime = now
+	switch {
+	case count <= l.getReferenceLimit():
 		state.excessTime = time.Time{}
 	case state.excessTime.IsZero():
 		state.excessTime = now
-	case now.Sub(state.excessTime) >= retentionTimeout:
+	case now.Sub(state.excessTime) >= referenceTimeout:
 		state.excessTime = time.Time{}
-		go evictLargestUsers(neighbors, shares, l.getRetentionLimit(), "unsent "+t.family.String()+" withdrawals")
-	}
-}
-
-// measureRetainedPrefixes counts the unused prefixes that streams refer to, and divides that
-// count among their neighbors in proportion to their own.
-func (t *table) measureRetainedPrefixes() (neighbors []*Neighbor, shares []float64, count int64) {
-	t.rib.access.Lock()
-	defer t.rib.access.Unlock()
-	e := &t.export
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	var all, retained bitset.Set
-	sum := 0
-	for member := range e.iterateMembers {
-		retained.Clear()
-		retained.AddSet(&member.advertised)
-		for _, queued := range slices.Concat(member.queues[:]...) {
-			if !queued.batch.isExpress {
-				retained.AddSparse(&queued.batch.prefixes)
-			}
+		neighbors := make([]*Neighbor, len(outputs))
+		for index, output := range outputs {
+			neighbors[index] = output.Owner.(*Neighbor)
 		}
-		retained.RetainSet(&t.unused)
-		retained.RemoveSet(&e.present)
-		all.AddSet(&retained)
-		neighbors, shares, sum = append(neighbors, member.stream.neighbor), append(shares, float64(retained.Len())), sum+retained.Len()
+		go evictLargestUsers(neighbors, shares, l.getReferenceLimit(), "unsent "+t.family.String()+" withdrawals")
 	}
-	for index := range shares {
-		shares[index] *= float64(all.Len()) / float64(max(sum, 1))
-	}
-	return neighbors, shares, int64(all.Len())
 }
 
 // limitRecords resets the sources of the most bytes of best paths before the store of
@@ -115,7 +90,8 @@ func (t *table) limitRecords() {
 	sizes := make([]float64, len(neighbors))
 	for id := range t.index.GetIDLimit() {
 		selected := t.states.At(id)
-		if source := int(selected.entry.Source); selected.attributeID != 0 && !counted.Has(selected.attributeID) && source < len(neighbors) && neighbors[source] != nil {
+		if source := int(selected.entry.Source); selected.attributeID != 0 && !counted.Has(selected.attributeID) &&
+			source < len(neighbors) && neighbors[source] != nil {
 			counted.Add(selected.attributeID)
 			sizes[source] += float64(len(t.attributes.Get(selected.attributeID)))
 		}
@@ -136,7 +112,7 @@ func (t *table) omitLargeRecords(records [][]byte) (hasOmitted bool) {
 		return false
 	}
 	for index, record := range records {
-		if len(record) > maxOrdinaryRecordSize {
+		if len(record) > bestpath.MaxOrdinarySize {
 			records[index], hasOmitted = nil, true
 		}
 	}

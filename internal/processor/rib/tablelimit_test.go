@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"nsfr/internal/config"
+	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/wire/route"
 )
 
@@ -21,7 +22,7 @@ func TestBestPathLimitInterruptsReselection(t *testing.T) {
 		waitUntilIdle()
 		var uncheckedStepCount atomic.Int64
 		r.reselector.beforeStep = func() {
-			uncheckedStepCount.Add(int64(countTrue(r.importer.limiter.tables[route.IPv4].needsRecordCheck.Load())))
+			uncheckedStepCount.Add(int64(hotloop.CountTrue(r.importer.limiter.tables[route.IPv4].needsRecordCheck.Load())))
 		}
 		changed, tags := r.neighbors[0].config, make([]config.Community, 100)
 		for index := range tags {

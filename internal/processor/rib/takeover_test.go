@@ -85,14 +85,18 @@ func (f scheduleFailer) Fatalf(format string, arguments ...any) {
 
 // The goroutines of the RIB interleave freely, so a seed fixes only the inputs.
 // Their outcome decides no later draw.
-func TestSimulatedTakeovers(t *testing.T) {
+func TestSimulatedTakeovers(t *testing.T) { simulateTakeovers(t, false) }
+
+func TestSimulatedTakeoversWithReflectedPaths(t *testing.T) { simulateTakeovers(t, true) }
+
+func simulateTakeovers(t *testing.T, hasReflectedPaths bool) {
 	var operations []func(*takeoverSimulation, int)
 	for _, operation := range takeoverOperations {
 		operations = append(operations, slices.Repeat([]func(*takeoverSimulation, int){operation.run}, operation.weight)...)
 	}
 	schedules.RunSchedules(t, func(scheduler *schedules.Scheduler) {
 		synctest.Test(t, func(*testing.T) {
-			s := newTakeoverSimulation(scheduler)
+			s := newTakeoverSimulation(scheduler, hasReflectedPaths)
 			defer s.stopProcessors()
 			for step := 0; step < 80 && scheduler.Violation == nil; step++ {
 				// Each step has its own generator, because some draws depend on the RIB's progress.
@@ -107,8 +111,9 @@ func TestSimulatedTakeovers(t *testing.T) {
 		"unacknowledged FIB batch is lost", "watermark is behind", "resumed transfer", "demotion")
 }
 
-func newTakeoverSimulation(scheduler *schedules.Scheduler) *takeoverSimulation {
+func newTakeoverSimulation(scheduler *schedules.Scheduler, hasReflectedPaths bool) *takeoverSimulation {
 	options := simulationOptions{prefixCount: 12, hasRegularPaths: scheduler.DrawChance(0.5), hasNonstopRouting: true, hasSmallLimits: scheduler.DrawChance(0.5)}
+	options.hasReflectedPaths = hasReflectedPaths
 	s := &takeoverSimulation{simulation: newSimulation(scheduleFailer{scheduler}, scheduler.Uint64(), options), scheduler: scheduler}
 	s.isRecovering = true
 	s.verifyConvergence()

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"nsfr/internal/processor/rib/hotloop"
+	"nsfr/internal/processor/rib/nexthopid"
 	"nsfr/internal/wire/route"
 )
 
@@ -18,7 +20,7 @@ type topology struct {
 	portsByPeer map[netip.Addr]route.PortID
 	igp         *igpTable
 	// nextHops is the same table in every snapshot.
-	nextHops *nextHopTable
+	nextHops *nexthopid.Table
 	// localRoutes is the argument of SetLocalRoutes.
 	localRoutes []LocalRoute
 	// sharesAS tells, by SourceID, whether another neighbor has the same AS.
@@ -37,7 +39,7 @@ func (t *topology) isPortUp(id route.PortID, family route.Family) bool {
 // getPort returns the base port for an attached next hop.
 func (t *topology) getPort(port route.PortID) *Port {
 	if port.IsDynamic() {
-		port = t.nextHops.findKey(port).GetBasePort()
+		port = t.nextHops.FindKey(port).GetBasePort()
 	}
 	if int(port) >= len(t.ports) {
 		return &unknownPort
@@ -68,9 +70,9 @@ func (t *topology) setPorts(portsByID []Port) {
 	t.portNames, t.igp = slices.Clone(t.portNames), t.igp.withPorts(portsByID)
 	for _, port := range slices.Backward(portsByID) {
 		if port.Prefix.IsValid() {
-			t.portNames = setElement(t.portNames, int(port.ID), port.Prefix.String())
+			t.portNames = hotloop.SetElement(t.portNames, int(port.ID), port.Prefix.String())
 		} else if port.Name != "" {
-			t.portNames = setElement(t.portNames, int(port.ID), port.Name)
+			t.portNames = hotloop.SetElement(t.portNames, int(port.ID), port.Name)
 		}
 		for _, peer := range port.Peers {
 			if peer.IsValid() && !isLinkScoped(peer) {
@@ -92,11 +94,11 @@ func isLinkScoped(address netip.Addr) bool {
 // setNeighbor assigns neighbor, which may be nil, to source.
 func (t *topology) setNeighbor(source route.SourceID, neighbor *Neighbor) {
 	previous := t.neighbors
-	t.neighbors = setElement(slices.Clone(previous), int(source), neighbor)
+	t.neighbors = hotloop.SetElement(slices.Clone(previous), int(source), neighbor)
 	if neighbor != nil {
-		t.neighborNames = setElement(slices.Clone(t.neighborNames), int(source), NeighborName{neighbor.address, neighbor.as})
+		t.neighborNames = hotloop.SetElement(slices.Clone(t.neighborNames), int(source), NeighborName{neighbor.address, neighbor.as})
 	}
-	t.sharesAS = setElement(slices.Clone(t.sharesAS), int(source), false)
+	t.sharesAS = hotloop.SetElement(slices.Clone(t.sharesAS), int(source), false)
 	if int(source) < len(previous) && previous[source] != nil {
 		t.updateSharesAS(previous[source].as)
 	}
@@ -116,15 +118,6 @@ func (t *topology) updateSharesAS(as uint32) {
 	for _, source := range sources {
 		t.sharesAS[source] = len(sources) > 1
 	}
-}
-
-// setElement stores value at index, extending elements with zero values as needed.
-func setElement[T any](elements []T, index int, value T) []T {
-	if index >= len(elements) {
-		elements = append(elements, make([]T, index+1-len(elements))...)
-	}
-	elements[index] = value
-	return elements
 }
 
 // editTopology publishes a modified copy of the topology and returns the
@@ -159,7 +152,7 @@ func indexPorts(ports []Port) (portsByID []Port) {
 		portsByID = make([]Port, int(ports[len(ports)-1].ID)+1)
 	}
 	for _, port := range ports {
-		portsByID = setElement(portsByID, int(port.ID), port)
+		portsByID = hotloop.SetElement(portsByID, int(port.ID), port)
 	}
 	return portsByID
 }
@@ -189,4 +182,9 @@ func (tx *Transaction) SetPorts(ports []Port) {
 		})
 		(&portChange{table: table, previous: previous, current: current}).markAffectedPrefixes()
 	}
+}
+
+// IsInternalSource implements export.Topology.
+func (t *topology) IsInternalSource(source route.SourceID) bool {
+	return int(source) < len(t.neighbors) && t.neighbors[source] != nil && t.neighbors[source].as == t.settings.AS
 }

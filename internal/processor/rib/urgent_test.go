@@ -61,11 +61,11 @@ func (s *simulation) importDuringFlushes(tableSize int, paused <-chan int, resum
 		case <-time.After(time.Minute):
 			return peakLength
 		}
-		if hasLargeFlush && queue.isOpen.Load() {
+		if hasLargeFlush && queue.IsOpen() {
 			for _, s.firstPrefixIndex = range []int{s.random.IntN(tableSize), tableSize - s.random.IntN(selectionBatchSize), tableSize} {
 				s.importConcurrently()
 			}
-			peakLength = max(peakLength, len(slices.Concat(queue.ids...)))
+			peakLength = max(peakLength, queue.Len())
 		}
 		resume <- struct{}{}
 	}
@@ -132,7 +132,7 @@ func TestChangeDoesNotWaitForTheWorkOfOtherNeighbors(t *testing.T) {
 	}
 }
 
-func TestChangeOvertakesTheExportOfALongPass(t *testing.T) {
+func TestChangePreemptsTheExportOfALongPass(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
 		const tableSize = 2 * flushSize
 		prefixes := makePrefixes(0, tableSize+1)
@@ -148,7 +148,7 @@ func TestChangeOvertakesTheExportOfALongPass(t *testing.T) {
 			r.sessions[1].announce(t, path, chunk...)
 		}
 		waitUntilIdle()
-		r.exporter.limits.batchSize, r.exporter.limits.smallBatchSize = 1024, 128
+		r.exporter.Limits.BatchSize, r.exporter.Limits.SmallBatchSize = 1024, 128
 		reader := r.sessions[2].receiver
 		reader.setBlocked(true)
 		r.announce(0, makePrefixes(tableSize+1, 1)...) // The reader takes no batch before the pass has ended.

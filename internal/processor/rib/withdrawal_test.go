@@ -5,10 +5,11 @@ import (
 
 	"nsfr/internal/config"
 	"nsfr/internal/processor/policy"
+	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/wire/route"
 )
 
-func TestImplicitWithdrawalOvertakesTransfer(t *testing.T) {
+func TestImplicitWithdrawalPreemptsTransfer(t *testing.T) {
 	const noExport = 0xffffff01
 	announceWithCommunity := func(index int, community uint32) func(*testRouter, route.Prefix) {
 		return func(r *testRouter, prefix route.Prefix) {
@@ -33,7 +34,7 @@ func TestImplicitWithdrawalOvertakesTransfer(t *testing.T) {
 			t.Run(name+"/"+family.String(), func(t *testing.T) {
 				runWithRouter(t, func(t *testing.T, r *testRouter) {
 					waitUntilIdle()
-					r.exporter.limits.maxWriteSize = defaultExportLimits.minWriteSize
+					r.exporter.Limits.MaxWriteSize = export.DefaultLimits.MinWriteSize
 					r.setExportPolicy(test.exportPolicy)
 					// The changed prefix is the last in ID order, and the receiver has it before the others change.
 					const prefixCount = 20_000
@@ -59,7 +60,7 @@ func TestImplicitWithdrawalOvertakesTransfer(t *testing.T) {
 					waitUntilIdle()
 					assertEqual(t, "withdrawal count", receiver.withdrawalCount, 1)
 					assertEqualMaps(t, "the neighbor", receiver.getRoutes(), listAdvertised(r.neighbors[2]))
-					if receiver.countAtWithdrawal > defaultExportLimits.minWriteSize/4 {
+					if receiver.countAtWithdrawal > export.DefaultLimits.MinWriteSize/4 {
 						t.Errorf("the withdrawal followed %d announcements, expected those of one write", receiver.countAtWithdrawal)
 					}
 				})
@@ -68,12 +69,12 @@ func TestImplicitWithdrawalOvertakesTransfer(t *testing.T) {
 	}
 }
 
-func TestWithdrawalOvertakesTheRepairOfATable(t *testing.T) {
+func TestWithdrawalPreemptsTheRepairOfATable(t *testing.T) {
 	for name, hasReplacements := range map[string]bool{"replacements": true, "withdrawals": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithRouter(t, func(t *testing.T, r *testRouter) {
 				waitUntilIdle()
-				r.exporter.limits.maxWriteSize = defaultExportLimits.minWriteSize
+				r.exporter.Limits.MaxWriteSize = export.DefaultLimits.MinWriteSize
 				repaired, markers := makePrefixes(0, 40_000), makePrefixes(40_000, 1)
 				r.announce(0, repaired...)
 				r.announce(1, markers...)

@@ -5,6 +5,10 @@ import (
 	"sync"
 
 	"nsfr/internal/platform/failpoint"
+	"nsfr/internal/processor/rib/export"
+	"nsfr/internal/processor/rib/hotloop"
+	"nsfr/internal/processor/rib/pathclass"
+	"nsfr/internal/processor/rib/radixsort"
 	"nsfr/internal/wire/route"
 )
 
@@ -43,9 +47,9 @@ type worker struct {
 
 	// changes and routes are the results of the selectedCount prefixes since the last flush.
 	changes       []route.Change
-	routes        []publishedRoute
+	routes        []export.Route
 	selectedCount int
-	sorter        changeSorter
+	sorter        radixsort.ChangeSorter
 }
 
 // selectionItem is one prefix of a batch.
@@ -70,8 +74,8 @@ type selectionItem struct {
 
 // rowDecision is the result of the decision process for one row.
 type rowDecision struct {
-	decision
-	// backup avoids decision.excludedPort.
+	decisionProcess
+	// backup avoids ExcludedPort.
 	best, backup *candidate
 	// multipath is the set of best, or route.NoPort.
 	multipath route.PortID
@@ -81,16 +85,16 @@ var workerPool = sync.Pool{New: func() any { return new(worker) }}
 
 func (w *worker) startPass(t *table, isDirty bool) {
 	w.table, w.topology, w.isDirty = t, t.rib.topology.Load(), isDirty
-	w.views = resize(w.views, len(w.topology.neighbors))
-	w.sourceHeads = resize(w.sourceHeads, len(w.topology.neighbors))
-	w.candidates = resize(w.candidates, len(w.topology.neighbors))
-	w.sourceColumns = resize(w.sourceColumns, len(w.topology.neighbors))
+	w.views = hotloop.Resize(w.views, len(w.topology.neighbors))
+	w.sourceHeads = hotloop.Resize(w.sourceHeads, len(w.topology.neighbors))
+	w.candidates = hotloop.Resize(w.candidates, len(w.topology.neighbors))
+	w.sourceColumns = hotloop.Resize(w.sourceColumns, len(w.topology.neighbors))
 	w.loader.startPass(t)
 	w.multipath.lastMembers = w.multipath.lastMembers[:0]
 	w.awaitedByPort, w.omitsBackupPorts = nil, failpoint.IsEnabled("omit-backup-port")
 	for neighbor := range w.topology.iterateNeighbors {
 		if in := neighbor.received[t.family]; t.isRecovering && in.getResendState().isAwaited {
-			w.awaitedByPort = setElement(w.awaitedByPort, int(in.getPort()), in)
+			w.awaitedByPort = hotloop.SetElement(w.awaitedByPort, int(in.getPort()), in)
 		}
 	}
 }
@@ -106,7 +110,7 @@ func (w *worker) finishPass() {
 func (w *worker) selectBatch(ids []uint32) {
 	t := w.table
 	t.states.Prefetch(ids)
-	w.items = resize(w.items, len(ids))
+	w.items = hotloop.Resize(w.items, len(ids))
 	for position, id := range ids {
 		w.items[position] = selectionItem{id: id, state: *t.states.At(id)}
 	}
@@ -129,14 +133,15 @@ func (w *worker) selectBatch(ids []uint32) {
 	}
 	w.commitItems()
 	w.reclassifier.installed.Clear()
-	if w.selectedCount += len(ids); w.selectedCount >= flushSize {
+	w.selectedCount += len(ids)
+	if w.selectedCount >= flushSize {
 		w.flushResults()
 	}
 }
 
 // flushResults hands the differences to the publisher.
 func (w *worker) flushResults() {
-	w.table.rib.publisher.program(w.table, w.sorter.sortByAddress(w.changes), slices.Clone(w.routes))
+	w.table.rib.publisher.program(w.table, w.sorter.SortByAddress(w.changes), slices.Clone(w.routes))
 	w.changes, w.routes, w.selectedCount = w.changes[:0], w.routes[:0], 0
 }
 
@@ -184,8 +189,8 @@ func (w *worker) readInstalledSource(in *adjRIBIn, item *selectionItem) {
 	if cell == 0 {
 		item.isAwaited = item.state.flags.has(flagUnresolved) && in.awaitsEntry(&item.state) &&
 			!in.withdrawn.Has(item.id) && w.topology.isPortUp(item.state.entry.Port, w.table.family)
-	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPathReachable(view, class.port) {
-		item.resent = candidate{view: view, cell: cell, port: class.port, isStale: in.hasStaleMark(item.id)}
+	} else if class := w.loader.evaluator.getExactClass(view, item.id, cell); w.topology.isPathReachable(view, class.Port) {
+		item.resent = candidate{View: view, Cell: cell, Port: class.Port, IsStale: in.hasStaleMark(item.id)}
 	}
 }
 
@@ -196,14 +201,14 @@ func (w *worker) keepInstalledSource(item *selectionItem) bool {
 		return false
 	case !w.isPinned(item):
 		return item.isAwaited && w.table.keepsUnresolved && item.state.flags.has(flagPinned)
-	case item.resent.view == nil:
+	case item.resent.View == nil:
 		return item.isAwaited
-	case w.table.isImportChanged(item.state.entry.Source):
-		return item.deferResentPath(w.topology)
+	case w.table.IsImportChanged(item.state.entry.Source):
+		return item.keepUnresolved(w.topology)
 	}
 	installed := item.state.entry
 	w.installPath(item, &item.resent)
-	item.state.entry.Backup = w.topology.keepBackup(installed.Backup, item.resent.port)
+	item.state.entry.Backup = w.topology.keepBackup(installed.Backup, item.resent.Port)
 	item.state.entry.Flags = installed.Flags &^ route.HasGuessedSource
 	item.state.flags &^= flagUnresolved | flagLoadedStale
 	return true
@@ -216,7 +221,7 @@ func (w *worker) unpinChangedPaths() {
 	if !t.isRecovering {
 		return
 	}
-	records := t.getRecords()
+	records := t.GetRecords()
 	for position := range w.items {
 		item := &w.items[position]
 		if item.isKept && t.hasChangedPath(item.id, item.state.attributeID, &records) {
@@ -244,7 +249,7 @@ func (w *worker) selectOpenItems() {
 		if !w.matrix.equalsPreviousRow(rowIndex) {
 			distinctIndex = rowIndex
 		}
-		if distinctIndex == rowIndex || result.dependsOnPrefix {
+		if distinctIndex == rowIndex || result.DependsOnPrefix {
 			w.decideRow(&result, distinctIndex, item.id)
 		}
 		if len(w.table.lateInputs) > 0 && w.isFrozen(item, &result, rowIndex) {
@@ -287,22 +292,22 @@ func (w *worker) getCell(source route.SourceID, rowIndex int) uint32 {
 // decideRow runs the decision process for the prefix id. It reads the attributes
 // of a path only if its class does not settle the comparison.
 func (w *worker) decideRow(result *rowDecision, rowIndex int, id uint32) {
-	result.decision = decision{alwaysCompareMED: w.topology.settings.AlwaysCompareMED, loader: &w.loader, id: id}
+	result.decisionProcess = decisionProcess{AlwaysCompareMED: w.topology.settings.AlwaysCompareMED, Loader: &w.loader, ID: id}
 	count := 0
 	for link := w.matrix.rows[rowIndex].head; link != 0; count++ {
 		path, loaded := &w.matrix.contenders[link-1], &w.candidates[count]
 		column := &w.matrix.columns[path.column]
-		loaded.view, loaded.cell, loaded.port = column.view, path.cell, path.class.port
-		loaded.isStale = column.staleRows.Has(uint32(rowIndex))
-		if path.class.flags.has(classIsInexact) {
-			result.loadKey(loaded)
+		loaded.View, loaded.Cell, loaded.Port = column.view, path.cell, path.class.Port
+		loaded.IsStale, loaded.IsAboutToExpire = column.staleRows.Has(uint32(rowIndex)), column.expiringRows.Has(uint32(rowIndex))
+		if path.class.Flags.Has(pathclass.IsInexact) {
+			result.LoadKey(loaded)
 		} else {
-			loaded.setKey(path.class)
+			column.view.setKey(loaded, path.class)
 		}
 		link = path.next
 	}
-	result.candidates = w.candidates[:count]
-	result.best, result.backup = result.selectBest(), nil
+	result.Candidates = w.candidates[:count]
+	result.best, result.backup = result.SelectBest(), nil
 	result.multipath = w.multipath.findSet(w.topology, result)
 }
 
@@ -336,11 +341,11 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		item.isUnused = !hasPath && state.localPort == route.NoPort
 	}
 	state.flags &= configuredFlags
-	state.entry.Flags = w.getEntryFlags(state.entry, installed, len(result.candidates))
+	state.entry.Flags = w.getEntryFlags(state.entry, installed, len(result.Candidates))
 	item.isDisplaced = wasLoaded && state.entry.Source != installed.Source && !installed.IsIGPRoute() // No neighbor holds that.
-	if result.excludedPort != state.entry.Port {
-		result.excludedPort = state.entry.Port
-		result.backup = result.selectBest()
+	if result.ExcludedPort != state.entry.Port {
+		result.ExcludedPort = state.entry.Port
+		result.backup = result.SelectBest()
 	}
 	// The members that may still be resent keep their flows.
 	var awaitedPorts []route.PortID
@@ -361,7 +366,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	case wasAwaitedBackup && installed.Port != state.entry.Port:
 		state.entry.Backup = installed.Port
 	case result.backup != nil && !w.omitsBackupPorts:
-		state.entry.Backup = result.backup.port
+		state.entry.Backup = result.backup.Port
 	}
 }
 
@@ -386,11 +391,11 @@ func (w *worker) findAwaitedBackup(item *selectionItem, rowIndex int) *Neighbor 
 
 // installPath makes path the item's best path, without a backup.
 func (w *worker) installPath(item *selectionItem, path *candidate) {
-	state, source := &item.state, path.view.neighbor.source
+	state, source := &item.state, path.View.neighbor.source
 	if w.isDirty || state.entry.Source != source || state.attributeID == 0 {
-		w.loader.requestRecord(item, path.view, path.cell)
+		w.loader.requestRecord(item, path.View, path.Cell)
 	}
-	state.entry = route.Entry{Source: source, Port: path.port, Stale: path.isStale}
+	state.entry = route.Entry{Source: source, Port: path.Port, Stale: path.IsStale}
 }
 
 // commitItems stores the results and collects the differences.
@@ -409,6 +414,7 @@ func (w *worker) commitItems() {
 		}
 		if t.outdated.Has(item.id) {
 			t.outdated.Remove(item.id)
+			t.retagged.Remove(item.id)
 			w.publishOutdatedItem(item, routeCount)
 		}
 	}
@@ -418,13 +424,13 @@ func (w *worker) commitItems() {
 // publishOutdatedItem appends the item's route, unless it has changed and is at routeIndex of w.routes already.
 func (w *worker) publishOutdatedItem(item *selectionItem, routeIndex int) {
 	if attributeID := item.state.attributeID; len(w.routes) == routeIndex {
-		w.routes = append(w.routes, publishedRoute{
-			id: item.id, attributeID: attributeID, previousID: attributeID,
-			configVersion: w.table.export.configVersion, flags: routeIsUnchanged,
+		w.routes = append(w.routes, export.Route{
+			ID: item.id, AttributeID: attributeID, PreviousID: attributeID,
+			ConfigVersion: w.table.export.GetConfigVersion(), Flags: export.RouteIsUnchanged,
 		})
 	}
 	if w.table.rib.reselector.isSelecting {
-		w.routes[routeIndex].flags |= routeIsPaced
+		w.routes[routeIndex].Flags |= export.RouteIsPaced
 	}
 }
 
@@ -443,25 +449,38 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	if !isPublished {
 		return
 	}
-	published := publishedRoute{
-		id: item.id, attributeID: state.attributeID, configVersion: t.export.configVersion, previousSource: previous.entry.Source,
+	published := export.Route{
+		ID: item.id, AttributeID: state.attributeID, ConfigVersion: t.export.GetConfigVersion(), PreviousSource: previous.entry.Source,
 	}
 	switch {
 	case matchesMirror:
-		published.flags = routeMatchesMirror
+		published.Flags = export.RouteMatchesMirror
 	case item.isDisplaced || isInherited:
-		published.flags = routeIsUrgent | routeIsDisplaced
+		published.Flags = export.RouteIsUrgent | export.RouteIsDisplaced
 	case item.hasLostPath || state.attributeID == 0:
-		published.flags = routeIsUrgent
+		published.Flags = export.RouteIsUrgent
 	case previous.entry.Source == state.entry.Source:
-		published.previousID = previous.attributeID
+		published.PreviousID = previous.attributeID
 	}
 	if previous.flags.has(flagUnresolved) {
-		published.flags |= routeIsResolved
+		published.Flags |= export.RouteIsResolved
 	}
 	if previous.flags.has(flagPinned) {
-		published.flags |= t.compareWithLoadedEntry(item.id, previous)
+		published.Flags |= t.compareWithLoadedEntry(item.id, previous)
 	}
 	w.classifyChange(&published, state.entry.Source)
 	w.routes = append(w.routes, published)
+}
+
+// classifyChange adds to the flags of a route from source that the worker has just selected. It is a route change
+// unless the previous processor had it, or new import rules for the installed path explain it. The caller holds table.mutex.
+func (w *worker) classifyChange(published *export.Route, source route.SourceID) {
+	t, isReclassified := w.table, w.reclassifier.installed.Has(published.ID) || w.table.retagged.Has(published.ID)
+	switch {
+	case published.Flags.Has(export.RouteMatchesMirror):
+	case isReclassified && source == published.PreviousSource:
+		published.Flags = published.Flags&^export.RouteIsUrgent | export.RouteIsReclassified
+	case !isReclassified || !t.rib.reselector.isSelecting && !t.urgent.IsInRound() || t.isDirty(published.ID):
+		published.Flags |= export.RouteIsChange
+	}
 }

@@ -121,7 +121,8 @@ func (s *Set) removeBits(index uint32, mask uint64) {
 		return
 	}
 	s.count -= bits.OnesCount64(s.words[index] & mask)
-	if s.words[index] &^= mask; s.words[index] == 0 {
+	s.words[index] &^= mask
+	if s.words[index] == 0 {
 		s.summary[index/64] &^= 1 << (index % 64)
 	}
 }
@@ -172,7 +173,8 @@ func (s *Set) AddDifference(other, excluded *Set) {
 	excluded.Prefetch(&other.list)
 	var difference Sparse
 	for index, word := range other.iterateWords {
-		if word &^= excluded.getWord(index); s.words != nil {
+		word &^= excluded.getWord(index)
+		if s.words != nil {
 			s.addBits(index, word)
 		} else {
 			difference.appendWord(index, word)
@@ -235,8 +237,8 @@ func (s *Set) AppendDifference(ids []uint32, other *Set) []uint32 {
 	return ids
 }
 
-// RetainSet deletes every ID that other lacks.
-func (s *Set) RetainSet(other *Set) {
+// IntersectSet deletes every ID that other lacks.
+func (s *Set) IntersectSet(other *Set) {
 	for index := range s.iterateWords {
 		s.removeBits(index, ^other.getWord(index))
 	}

@@ -62,9 +62,9 @@ func TestIntersectionsMatchFilteredIDs(t *testing.T) {
 		ids, list, set := drawIDs(random)
 		otherIDs, otherList, otherSet := drawIDs(random)
 		expected := slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return !slices.Contains(otherIDs, id) })
-		set.RetainSet(&otherSet)
+		set.IntersectSet(&otherSet)
 		for name, common := range map[string]Sparse{
-			"Intersect": list.Intersect(&otherList), "IntersectSparse": otherSet.IntersectSparse(&list), "RetainSet": set.ToSparse(),
+			"Intersect": list.Intersect(&otherList), "IntersectSparse": otherSet.IntersectSparse(&list), "IntersectSet": set.ToSparse(),
 		} {
 			if actual := slices.Collect(common.All()); !slices.Equal(actual, expected) || common.IsEmpty() != (len(expected) == 0) {
 				t.Fatalf("%s gives %v, expected %v", name, actual, expected)
@@ -96,7 +96,7 @@ func TestListsAndArraysMatchMaps(t *testing.T) {
 				set.RemoveSet(other)
 				maps.DeleteFunc(model, func(id uint32, _ bool) bool { return otherModel[id] })
 			case 2:
-				set.RetainSet(other)
+				set.IntersectSet(other)
 				maps.DeleteFunc(model, func(id uint32, _ bool) bool { return !otherModel[id] })
 			case 3:
 				divisor := 1 + random.Uint32N(3)

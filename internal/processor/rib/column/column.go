@@ -172,7 +172,8 @@ func (c *Column) Expect(count int) {
 // EndExpectation shrinks a column that has got far fewer values than were expected.
 func (c *Column) EndExpectation(idLimit uint32) {
 	isOversized := c.expectedCount > 2*c.count
-	if c.expectedCount = 0; isOversized {
+	c.expectedCount = 0
+	if isOversized {
 		c.Shrink(idLimit)
 	}
 }

@@ -77,7 +77,9 @@ func (v *View) PrefetchDescriptor(id uint32) {
 // PrefetchString starts to load both ends and the middle of the string of id.
 func (v *View) PrefetchString(id uint32) {
 	descriptor := v.descriptors.At(id)
-	v.data.Prefetch([]uint32{descriptor.offset, descriptor.offset + uint32(descriptor.length)/2, descriptor.offset + uint32(descriptor.length) - 1})
+	v.data.Prefetch([]uint32{
+		descriptor.offset, descriptor.offset + uint32(descriptor.length)/2, descriptor.offset + uint32(descriptor.length) - 1,
+	})
 }
 
 // PrefetchDescriptors is PrefetchDescriptor for each of ids.
@@ -198,7 +200,8 @@ func (s *Store) InternAll(values [][]byte, ids []uint32) (err error) {
 		s.buckets.Prefetch(scratch[:len(window)])
 		s.prefetchMatches(hashes[:len(window)], scratch[:0])
 		for position, value := range window {
-			if ids[position] = s.intern(value, hashes[position]); ids[position] == 0 && len(value) > 0 {
+			ids[position] = s.intern(value, hashes[position])
+			if ids[position] == 0 && len(value) > 0 {
 				err = ErrFull
 			}
 		}
@@ -270,7 +273,8 @@ func (s *Store) find(value []byte, hash uint32) (uint32, *bucket) {
 func (s *Store) intern(value []byte, hash uint32) uint32 {
 	id, bucket := s.find(value, hash)
 	if id == 0 {
-		if id = s.storeString(value); id != 0 {
+		id = s.storeString(value)
+		if id != 0 {
 			bucket.add(hash, id)
 		}
 	}
@@ -283,7 +287,8 @@ func (s *Store) AppendAll(values [][]byte, ids []uint32) (err error) {
 	s.buckets.Release()
 	s.mayHaveDuplicates = true
 	for position, value := range values {
-		if ids[position] = s.storeString(value); ids[position] == 0 && len(value) > 0 {
+		ids[position] = s.storeString(value)
+		if ids[position] == 0 && len(value) > 0 {
 			err = ErrFull
 		}
 	}

@@ -94,7 +94,8 @@ func (x *Index) allocateID() (id uint32) {
 		id, x.freeIDs = x.freeIDs[last], x.freeIDs[:last]
 		return id
 	}
-	if id = x.GetIDLimit(); id%growthStep == 0 {
+	id = x.GetIDLimit()
+	if id%growthStep == 0 {
 		x.growArrays(int(id) + growthStep)
 	}
 	x.idLimit.Store(id + 1)

@@ -41,7 +41,8 @@ func (x *Index) findTags(keys *Keys, positions, ids []uint32) (missingCount int)
 		if index%step == 0 && index+distance < len(homeSlots) {
 			table.slots.Prefetch(homeSlots[index+distance : min(index+distance+step, len(homeSlots))])
 		}
-		if ids[position] = table.findTag(keys.tags[position], homeSlots[index]); ids[position] == missingID {
+		ids[position] = table.findTag(keys.tags[position], homeSlots[index])
+		if ids[position] == missingID {
 			missingCount++
 		}
 	}

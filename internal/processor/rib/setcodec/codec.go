@@ -99,7 +99,8 @@ func (c *Codec) AppendCompact(buffer, plain []byte) []byte {
 		end := 3 + int(rest[2])
 		header, buffer, rest = header|flagHasCommunities, packWords(buffer, rest[3:end], c.FirstAS<<16, highHalf), rest[end:]
 	}
-	if buffer[start] = header; len(rest) > 0 {
+	buffer[start] = header
+	if len(rest) > 0 {
 		buffer = append(buffer, rest...)
 	}
 	return buffer

@@ -32,7 +32,8 @@ func packWords(buffer, words []byte, predicted, carryMask uint32) []byte {
 			isLong := uint32(-int32((word^predicted)>>16) >> 31)
 			longMask, position, predicted = longMask|bit&isLong, position+2+int(2&isLong), word&carryMask
 		}
-		if output[start] = byte(bit | longMask); bit < 1<<maxGroupLength {
+		output[start] = byte(bit | longMask)
+		if bit < 1<<maxGroupLength {
 			return output[:position]
 		}
 	}
