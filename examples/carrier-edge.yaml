@@ -2,6 +2,7 @@
 # docs/policy.md explains it.
 #
 #   nsfr config check examples/carrier-edge.yaml
+name: edge
 as: 64500
 router_id: 10.255.0.1
 loopback: {ipv4: 10.255.0.1, ipv6: "2001:db8:ffff::1"}

@@ -6,14 +6,15 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"maps"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -49,18 +50,25 @@ func requireNoError(t *testing.T, err error) {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := getTime() + waitTimeout; !condition(); time.Sleep(pollInterval) {
+	waitWithTimeout(t, waitTimeout, description, condition)
+}
+
+func waitWithTimeout(t *testing.T, timeout time.Duration, description string, condition func() bool) {
+	t.Helper()
+	for deadline := getTime() + timeout; !condition(); time.Sleep(pollInterval) {
 		if getTime() > deadline {
-			t.Fatalf("timeout of %s while waiting until %s", waitTimeout, description)
+			t.Fatalf("timeout of %s while waiting until %s", timeout, description)
 		}
 	}
 }
 
 func sleepUntil(end time.Duration) { time.Sleep(end - getTime()) }
 
-// testbed is one router and its clients. All steps share it.
+// testbed is one router, or a backbone, and its clients. All steps share it.
 type testbed struct {
-	*router
+	routers []*router
+	// backbone is nil without -backbone.
+	backbone *backbone
 	speakers []*speaker
 	bfdPeers []*bfdPeer
 	versions []uint32
@@ -69,8 +77,6 @@ type testbed struct {
 	events   recorder[event]
 
 	config           routingConfig
-	history          []revision
-	hasNoProcessor   bool
 	isStepUnfinished bool
 }
 
@@ -80,18 +86,28 @@ func TestAudit(t *testing.T) {
 	}
 	configureRuntime()
 	bed := startTestbed(t)
-	(&step{T: t, testbed: bed}).run(startCold, false)
-	for _, scenario := range selectScenarios(bed.router) {
+	if *isBackbone {
+		bed.runBackboneScenarios(t)
+	} else {
+		bed.newStep(t, mainEdge).run(startCold, false)
+		bed.runScenarios(t, mainEdge, selectScenarios(bed.routers[mainEdge]))
+	}
+	for _, r := range bed.routers {
+		r.checkPriorities(t)
+	}
+}
+
+func (bed *testbed) runScenarios(t *testing.T, target int, selected []scenario) {
+	for _, scenario := range selected {
 		t.Run(scenario.name, func(t *testing.T) {
 			for _, inject := range scenario.steps {
-				(&step{T: t, testbed: bed}).run(inject, scenario.traits&isQuiet != 0)
+				bed.newStep(t, target).run(inject, scenario.traits&isQuiet != 0)
 			}
 		})
 		if bed.isStepUnfinished {
 			t.Fatalf("scenario %s left the router in an unknown state", scenario.name)
 		}
 	}
-	bed.checkPriorities(t)
 }
 
 // configureRuntime keeps probes and BFD from waiting for a speaker. Only the
@@ -106,21 +122,30 @@ func configureRuntime() {
 }
 
 func startTestbed(t *testing.T) *testbed {
-	bed := &testbed{router: startRouter(t), versions: make([]uint32, *prefixCount)}
-	bed.client.router, bed.prober.arrivals = bed.router, make([]recorder[arrival], *neighborCount)
+	bed := &testbed{versions: make([]uint32, *prefixCount)}
+	bed.prober.arrivals = make([]recorder[arrival], *neighborCount)
+	openLink := openTunnelLink
+	if buildExecutable(t); *isBackbone {
+		bed.startBackbone(t)
+		openLink = bed.backbone.openLink
+	} else {
+		bed.routers = []*router{newRouter(mainEdge, nil)}
+		bed.routers[mainEdge].start(t)
+	}
 	for index := range *neighborCount {
-		listener, err := net.Listen("tcp", getNeighborEndpoint(index, bgpPort).String())
-		requireNoError(t, err)
-		t.Cleanup(func() { listener.Close() })
+		link := openLink(t, index)
 		s := newSpeaker(index, &bed.events, bed.versions)
-		go s.runListener(listener)
-		peer := &bfdPeer{socket: listenUDP(t, index, bfdPort), state: bfdDown, onFailure: func(cause string) {
+		if s.namespace = link.namespace; *isBackbone && *nonstopRouting && withoutGracefulRestart.contains(index) {
+			s.behavior = omitGracefulRestart
+		}
+		go s.runListener(link.listener)
+		peer := &bfdPeer{socket: link.bfdSender, receiver: link.bfdReceiver, state: bfdDown, onFailure: func(cause string) {
 			bed.events.add(event{Time: getTime(), Kind: bfdFailed, Neighbor: index, Detail: cause})
 			s.helper.dropSession("BFD failed")
 			s.disconnect()
 		}}
 		bed.speakers, bed.bfdPeers = append(bed.speakers, s), append(bed.bfdPeers, peer)
-		bed.prober.sockets = append(bed.prober.sockets, listenUDP(t, index, packetPort))
+		bed.prober.sockets = append(bed.prober.sockets, link.packets)
 	}
 	for index := range *neighborCount {
 		go bed.speakers[index].run(t.Context())
@@ -135,12 +160,25 @@ func startTestbed(t *testing.T) *testbed {
 type step struct {
 	*testing.T
 	*testbed
+	// router is the target of the faults and of the config writers.
+	*router
 	record *record
 }
 
+func (bed *testbed) newStep(t *testing.T, target int) *step {
+	return &step{T: t, testbed: bed, router: bed.routers[target], record: newRecord(*neighborCount)}
+}
+
+// withTarget returns the same step, for faults of another router.
+func (s *step) withTarget(target int) *step {
+	return &step{s.T, s.testbed, s.routers[target], s.record}
+}
+
 func (s *step) run(inject func(*step), isQuiet bool) {
-	s.record, s.isStepUnfinished = newRecord(*neighborCount), true
-	s.record.IsQuiet = isQuiet
+	s.isStepUnfinished, s.client.router, s.record.IsQuiet = true, s.router, isQuiet
+	for neighbor := range s.record.Routers {
+		s.record.Routers[neighbor] = getRouterIndex(neighbor)
+	}
 	s.retireRoutes(0)
 	s.restrictNeighbors(s.config.restricted)
 	for _, neighbor := range s.speakers {
@@ -154,14 +192,7 @@ func (s *step) run(inject func(*step), isQuiet bool) {
 	flows := makeFlows()
 	observers.Go(func() { s.record.Flows = s.prober.runFlows(observing, flows) })
 	observers.Go(func() { s.record.Stalls = pollStalls(observing, s.T) })
-	for slot := range cardCount {
-		observers.Go(func() { s.record.CardSamples[slot] = s.pollCard(observing, firstCard+process(slot)) })
-		s.record.ForwardingCPUs[slot] = noCPU
-		if s.history != nil { // Before the first step, the cards may not have started.
-			pollCPU := s.newCPUPoller(observing, s.T, firstCard+process(slot))
-			observers.Go(func() { s.record.ForwardingCPUs[slot] = pollCPU() })
-		}
-	}
+	s.observeCards(observing, &observers)
 	changeCount, start := 0, getTime()
 	if !isQuiet {
 		for range writerCount {
@@ -172,7 +203,9 @@ func (s *step) run(inject func(*step), isQuiet bool) {
 
 	time.Sleep(loadMargin)
 	inject(s)
-	s.waitForTransfers()
+	if s.waitForTransfers(); *isBackbone {
+		s.waitForBackbone()
+	}
 	s.record.SettleTime = getTime()
 	time.Sleep(loadMargin)
 	stopLoad()
@@ -195,14 +228,38 @@ func (s *step) run(inject func(*step), isQuiet bool) {
 	runtime.GC()
 }
 
+func (s *step) observeCards(ctx context.Context, observers *sync.WaitGroup) {
+	totalCount := getCardIndex(len(s.routers), 0)
+	s.record.CardSamples, s.record.ForwardingCPUs = make([][]cardSample, totalCount), slices.Repeat([]int{noCPU}, totalCount)
+	for _, r := range s.routers {
+		for slot := range getCardCount(r.index) {
+			card, index := firstCard+process(slot), getCardIndex(r.index, slot)
+			observers.Go(func() { s.record.CardSamples[index] = r.pollCard(ctx, card) })
+			if s.routers[mainEdge].history != nil { // Before the first step, the cards may not have started.
+				pollCPU := r.newCPUPoller(ctx, s.T, card)
+				observers.Go(func() { s.record.ForwardingCPUs[index] = pollCPU() })
+			}
+		}
+	}
+}
+
+// getTransferTimeout is longer in the cold start of a backbone, for which no time is promised.
+func (s *step) getTransferTimeout() time.Duration {
+	if s.record.IsColdStart {
+		return coldStartTimeout
+	}
+	return waitTimeout
+}
+
 func (s *step) waitForTransfers() {
 	s.waitForNeighbors("has sent its table", func(index int) bool { return s.speakers[index].hasFinishedTransfer() })
 }
 
 func (s *step) waitForNeighbors(description string, condition func(index int) bool) {
-	waitUntil(s.T, "every neighbor "+description, func() bool {
-		return s.hasNoProcessor || !slices.ContainsFunc(s.speakers, func(neighbor *speaker) bool {
-			return !s.config.removed.contains(neighbor.index) && !condition(neighbor.index)
+	waitWithTimeout(s.T, s.getTransferTimeout(), "every neighbor "+description, func() bool {
+		return !slices.ContainsFunc(s.speakers, func(neighbor *speaker) bool {
+			index := neighbor.index
+			return !s.routers[getRouterIndex(index)].hasNoProcessor && !s.config.removed.contains(index) && !condition(index)
 		})
 	})
 }
@@ -213,7 +270,7 @@ func (s *step) compareTables() []string {
 	for index, neighbor := range s.speakers {
 		announced[index], isEstablished[index] = neighbor.getAnnouncements()
 	}
-	best := selectRoutes(announced, s.config.demoted)
+	best := selectRoutes(announced, s.config, len(s.routers))
 	var differences recorder[string]
 	var comparisons sync.WaitGroup
 	startComparison := func(compare func() string) {
@@ -226,11 +283,16 @@ func (s *step) compareTables() []string {
 	}
 	for index, neighbor := range s.speakers {
 		if isEstablished[index] {
-			startComparison(func() string { return neighbor.helper.compareRoutes(best, s.versions, s.config) })
+			startComparison(func() string { return neighbor.helper.compareRoutes(best[getRouterIndex(index)], s.versions, s.config) })
 		}
 	}
-	for slot := range process(cardCount) {
-		startComparison(func() string { return s.compareCard(s.Context(), firstCard+slot, best) })
+	for _, r := range s.routers {
+		if r.hasNoProcessor { // Steps leave a router so only once its routes have expired.
+			clear(best[r.index])
+		}
+		for slot := range process(getCardCount(r.index)) {
+			startComparison(func() string { return r.compareCard(s.Context(), firstCard+slot, best[r.index]) })
+		}
 	}
 	comparisons.Wait()
 	return differences.takeAll()
@@ -242,11 +304,23 @@ func (s *step) finishRecord() {
 	if !s.hasNoProcessor {
 		active, _ := s.waitForStandby(s.T)
 		s.history, s.record.Operations = nil, s.client.operations.takeAll()
-		if status := s.callAPI(commandTimeout, active, "/v1/config/history", nil, &s.history); status != http.StatusOK {
+		var entries []struct {
+			revision
+			Comment string
+		}
+		if status := s.callAPI(commandTimeout, active, "/v1/config/history", nil, &entries); status != http.StatusOK {
 			s.Fatalf("the config history has status %d", status)
+		}
+		for _, entry := range entries {
+			if s.history = append(s.history, entry.revision); strings.Contains(entry.Comment, drainComment) {
+				s.record.DrainRevisions = append(s.record.DrainRevisions, entry.Revision)
+			}
 		}
 	}
 	s.record.History, s.record.Events = s.history, s.events.takeAll()
+	if *isBackbone {
+		s.record.LinkEvents = s.backbone.events.takeAll()
+	}
 	for index, peer := range s.bfdPeers {
 		s.record.Receptions = append(s.record.Receptions, s.speakers[index].helper.takeReception())
 		s.record.BFDGaps = append(s.record.BFDGaps, peer.takeLongestGap())
@@ -254,16 +328,23 @@ func (s *step) finishRecord() {
 }
 
 func (s *step) checkRecord() {
-	hadFailed := s.Failed()
+	hasFailed := false
 	for _, name := range slices.Sorted(maps.Keys(checks)) {
 		var v verdict
-		if s.Logf("  %-14s %s", name, checks[name](s.record, &v)); v.violationCount > 0 {
+		if measurement := checks[name](s.record, &v); measurement != "" {
+			s.Logf("  %-14s %s", name, measurement)
+		}
+		if isControl := slices.Contains(s.record.ControlledChecks, name); isControl && v.violationCount == 0 {
+			s.Errorf("%s has no violation, expected at least one in this control", name)
+		} else if !isControl && v.violationCount > 0 {
+			hasFailed = true
 			s.Errorf("%s has %d violations, first: %q", name, v.violationCount, v.violations)
 		}
 	}
-	if s.Failed() && !hadFailed {
+	if hasFailed {
 		encoded, err := json.Marshal(s.record)
 		requireNoError(s.T, err)
-		requireNoError(s.T, os.WriteFile(filepath.Join(s.ArtifactDir(), "record.json"), encoded, 0o600))
+		name := fmt.Sprintf("record-%.0fs.json", s.record.SettleTime.Seconds())
+		requireNoError(s.T, os.WriteFile(filepath.Join(s.ArtifactDir(), name), encoded, 0o600))
 	}
 }

@@ -21,8 +21,9 @@ const (
 
 // bfdPeer is a neighbor's BFD session (RFC 5880), with fixed timers and the C bit.
 type bfdPeer struct {
-	socket    *udpSocket
-	onFailure func(cause string)
+	// socket sends, and may be the receiver too.
+	socket, receiver *udpSocket
+	onFailure        func(cause string)
 	// isSilent makes the link fail toward the card.
 	isSilent atomic.Bool
 
@@ -62,7 +63,7 @@ func (p *bfdPeer) runSender(ctx context.Context) {
 // runReceiver detects a timeout late but exactly: from the next packet's timestamp.
 func (p *bfdPeer) runReceiver() {
 	for {
-		packet, arrival, err := p.socket.receivePacket()
+		packet, arrival, err := p.receiver.receivePacket()
 		if err != nil {
 			return
 		}

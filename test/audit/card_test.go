@@ -29,6 +29,7 @@ type cardSample struct {
 	Epoch       epoch
 	FIBSequence int `json:"fib_sequence"`
 	fibSummary
+	Router int
 }
 
 // fibSummary changes whenever a card's routes do.
@@ -43,7 +44,7 @@ func (r *router) pollCard(ctx context.Context, card process) (samples []cardSamp
 	for isLast := false; !isLast; time.Sleep(cardPollInterval) {
 		var sample cardSample
 		if isLast = ctx.Err() != nil; r.callAPI(queryTimeout, card, "/v1/card", nil, &sample) == http.StatusOK {
-			sample.Time = getTime()
+			sample.Time, sample.Router = getTime(), r.index
 			samples = append(samples, sample)
 		}
 	}
@@ -59,17 +60,21 @@ func getStringField(line []byte, opening string) string {
 }
 
 // compareFIB describes the first difference between a FIB dump and best, or returns "".
-func compareFIB(lines *bufio.Scanner, best []route) string {
+// ports has the expected port for each family and source.
+func compareFIB(lines *bufio.Scanner, best []route, ports [2][]string) string {
 	isInstalled := make([]bool, len(best))
 	for lines.Scan() {
 		prefix, _ := netip.ParsePrefix(getStringField(lines.Bytes(), `"prefix":"`)) // No index has an invalid prefix.
 		index, found := findIndex(prefix)
+		if !found && *isBackbone && isInfrastructure(prefix) {
+			continue
+		}
 		if !found || best[index].path == 0 {
 			return fmt.Sprintf("has %s, expected no route", lines.Text())
 		}
-		port := getStringField(lines.Bytes(), `"port":"port-`)
-		if port != strconv.Itoa(int(best[index].source)) || !bytes.Contains(lines.Bytes(), []byte(`"stale":false`)) {
-			return fmt.Sprintf("has %s, expected a fresh route to port-%d", lines.Text(), best[index].source)
+		port := ports[getFamily(index)][best[index].source]
+		if getStringField(lines.Bytes(), `"port":"`) != port || !bytes.Contains(lines.Bytes(), []byte(`"stale":false`)) {
+			return fmt.Sprintf("has %s, expected a fresh route to %s", lines.Text(), port)
 		}
 		isInstalled[index] = true
 	}
@@ -81,6 +86,22 @@ func compareFIB(lines *bufio.Scanner, best []route) string {
 	return ""
 }
 
+// listPorts returns the names of the ports that lead to each neighbor, for each family.
+func (r *router) listPorts() (ports [2][]string) {
+	for _, f := range families {
+		for neighbor := range *neighborCount {
+			port := "port-" + strconv.Itoa(neighbor)
+			if exit := getRouterIndex(neighbor); exit != r.index {
+				port = "isis:" + getLoopback(f, exit).String()
+			} else if *isBackbone {
+				port += "/" + getLinkAddress(ipv4, neighbor, 2).String()
+			}
+			ports[f] = append(ports[f], port)
+		}
+	}
+	return ports
+}
+
 func (r *router) compareCard(ctx context.Context, card process, best []route) string {
 	response, err := r.sendRequest(ctx, card, "/v1/fib", nil)
 	if err != nil {
@@ -88,8 +109,10 @@ func (r *router) compareCard(ctx context.Context, card process, best []route) st
 	}
 	defer response.Body.Close()
 	lines := bufio.NewScanner(bufio.NewReaderSize(response.Body, chunkSize))
-	if difference := compareFIB(lines, best); difference != "" || lines.Err() != nil || response.StatusCode != http.StatusOK {
-		return fmt.Sprintf("%s %s (status %d, read error %v)", card, difference, response.StatusCode, lines.Err())
+	difference := compareFIB(lines, best, r.listPorts())
+	if difference != "" || lines.Err() != nil || response.StatusCode != http.StatusOK {
+		return fmt.Sprintf("%s of %s %s (status %d, read error %v)",
+			card, getRouterName(r.index), difference, response.StatusCode, lines.Err())
 	}
 	return ""
 }

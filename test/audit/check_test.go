@@ -43,44 +43,68 @@ var checks = map[string]func(*record, *verdict) string{
 	"P4 commits":    checkCommits,
 	"P5 expiry":     checkExpiry,
 	"F3 BFD":        checkBFD,
+	"iBGP":          checkInternalSessions,
+	"IS-IS":         checkLinkState,
+	"equal cost":    checkEqualCostPaths,
+	"RPKI":          checkOrigins,
+	"drain":         checkDrains,
 }
 
 // checkForwarding is stricter than P1: it accepts no lost probe at all. It also reports
 // the longest interval between two probes of a flow, in which an outage would go unseen.
 func checkForwarding(r *record, v *verdict) string {
-	var probeCount, lostCount int
-	var slowest probe
+	var probeCount, lostCount, misroutedCount int
+	var slowest, lastLost probe
 	var longestInterval time.Duration
 	for _, f := range r.Flows {
 		end := min(r.Allowances[f.Ingress].LinkFailureTime, r.Allowances[f.Owner].RerouteTime) - maxOutage
+		if f.IsExclusive && r.Allowances[f.Owner].IsDrained {
+			end = r.Allowances[f.Ingress].LinkFailureTime - maxOutage
+		}
 		for index, p := range f.Probes {
 			if p.Sent >= end {
 				break
+			}
+			if r.crossesBackbone(f.Ingress, f.Owner) && isWithin(r.Outages, p.Sent) {
+				continue
 			}
 			longestInterval = max(longestInterval, p.Sent-f.Probes[max(index-1, 0)].Sent)
 			if probeCount++; p.Delay > slowest.Delay {
 				slowest = p
 			}
 			if p.Egress != f.Owner {
-				lostCount++
+				if lostCount++; p.Sent > lastLost.Sent {
+					lastLost = p
+				}
+				if p.Egress >= 0 {
+					misroutedCount++
+				}
 			}
 			if p.Egress != f.Owner || r.isLate(f, p) {
 				v.addViolation("probe from neighbor %d to %d: %+v", f.Ingress, f.Owner, p)
 			}
 		}
 	}
-	return fmt.Sprintf("%d of %d probes lost, longest delay %s at %s, longest interval between probes %s, hypervisor stalls of %s",
-		lostCount, probeCount, roundTime(slowest.Delay), roundTime(slowest.Sent), roundTime(longestInterval),
-		roundTime(getStalledTime(r.Stalls, 0, never, r.ForwardingCPUs[:]...)))
+	var losses string
+	if lostCount > 0 {
+		losses = fmt.Sprintf(" (%d to another neighbor, the last at %s)", misroutedCount, roundTime(lastLost.Sent))
+	}
+	return fmt.Sprintf("%d of %d probes lost%s, longest delay %s at %s, longest interval between probes %s, hypervisor stalls of %s",
+		lostCount, probeCount, losses, roundTime(slowest.Delay), roundTime(slowest.Sent), roundTime(longestInterval),
+		roundTime(getStalledTime(r.Stalls, 0, never, r.ForwardingCPUs...)))
 }
 
 // isLate reports whether the router delayed p by more than maxOutage. The time in which the hypervisor had
-// stopped the CPU of its ingress or egress card is subtracted, but only if that is at least half of the delay.
+// stopped the CPU of a card on its path is subtracted, but only if that is at least half of the delay.
 func (r *record) isLate(f flow, p probe) bool {
 	if p.Delay <= maxOutage {
 		return false
 	}
-	stalledTime := getStalledTime(r.Stalls, p.Sent, p.Sent+p.Delay, r.ForwardingCPUs[getCard(f.Ingress)], r.ForwardingCPUs[getCard(f.Owner)])
+	var cpus []int
+	for _, card := range f.Cards {
+		cpus = append(cpus, r.ForwardingCPUs[card])
+	}
+	stalledTime := getStalledTime(r.Stalls, p.Sent, p.Sent+p.Delay, cpus...)
 	return p.Delay-stalledTime > min(maxOutage, stalledTime)
 }
 
@@ -117,10 +141,10 @@ func checkRoutes(r *record, v *verdict) string {
 	return fmt.Sprintf("%d unexpected changes of stable routes", v.violationCount)
 }
 
-// checkOrder accepts no return to an older state, whatever the fault.
+// checkOrder accepts no return to an older state, whatever the fault, unless the route can come from the other reflector.
 func checkOrder(r *record, v *verdict) string {
 	for _, e := range r.Events {
-		if e.Kind == routeRegressed {
+		if e.Kind == routeRegressed && !r.mayChangeReflector(e) {
 			v.addViolation("%+v", e)
 		}
 	}
@@ -128,13 +152,14 @@ func checkOrder(r *record, v *verdict) string {
 }
 
 // checkContinuity requires that a neighbor whose connection survives is sent only
-// real changes. The routes of a source that reconnects may be sent again.
+// real changes. The routes of a source that reconnects may be sent again. A fallback path
+// at another router does not count, because a router learns only its reflectors' best paths.
 func checkContinuity(r *record, v *verdict) string {
 	for _, e := range r.Events {
 		receiver := r.Allowances[e.Neighbor]
 		for owner, source := range r.Allowances {
 			if e.Kind == sharedRouteLost && e.Owners.contains(owner) && receiver.keepsConnection() && source.keepsConnection() &&
-				e.Time < min(source.RerouteTime, receiver.ExportChangeTime) {
+				e.Time < min(source.RerouteTime, receiver.ExportChangeTime) && !r.crossesBackbone(owner, e.Neighbor) {
 				v.addViolation("fallback source %d: %+v", owner, e)
 			}
 		}
@@ -156,7 +181,8 @@ func checkProgress(r *record, v *verdict) string {
 	var longestDelay time.Duration
 	for neighbor, received := range r.Receptions {
 		for owner, source := range r.Allowances {
-			if delay := received.Delays[owner]; source == noAllowance && r.Allowances[neighbor] == noAllowance {
+			if delay := received.Delays[owner]; source == noAllowance && r.Allowances[neighbor] == noAllowance &&
+				(!r.crossesBackbone(owner, neighbor) || !r.hasReflectorRestart()) {
 				if longestDelay = max(longestDelay, delay); delay > r.DetectionTime+maxConvergenceTime {
 					v.addViolation("a change took %s from neighbor %d to %d", delay, owner, neighbor)
 				}
@@ -219,6 +245,9 @@ func checkReplacement(r *record, v *verdict) string {
 	maxReplacementTime := r.DetectionTime + maxElectionTime
 	var longestDelay time.Duration
 	for card, samples := range r.CardSamples {
+		if len(samples) > 0 && samples[0].Router != r.StoppedRouter {
+			continue
+		}
 		delay := never
 		if index := slices.IndexFunc(samples, func(sample cardSample) bool { return r.StoppedEpoch.isBefore(sample.Epoch) }); index >= 0 {
 			delay = samples[index].Time - r.StopTime
@@ -245,7 +274,11 @@ func checkCommits(r *record, v *verdict) string {
 	counts := map[outcome]int{}
 	var longestCommit time.Duration
 	for _, o := range r.Operations {
-		if counts[o.Outcome]++; o.Outcome != unknown && revisions[o.RequestID] != o.Revision {
+		textRevision := o.Revision
+		for o.Outcome == read && slices.Contains(r.DrainRevisions, textRevision) { // A drain keeps the request ID in the text.
+			textRevision--
+		}
+		if counts[o.Outcome]++; o.Outcome != unknown && revisions[o.RequestID] != textRevision {
 			v.addViolation("%+v has revision %d in the history", o, revisions[o.RequestID])
 		}
 		observed := o.Revision

@@ -25,6 +25,28 @@ type routingConfig struct {
 	// A restricted one is sent only the routes of customers (carrier policy).
 	restricted             neighborSet
 	disablesNonstopRouting bool
+	// In a backbone, nsfr drain sets drained, and the RPKI cache hasRevokedOrigins.
+	drained           neighborSet
+	hasRevokedOrigins bool
+}
+
+// isAccepted reports whether the import policy passes the prefix index from neighbor.
+func (c routingConfig) isAccepted(index, neighbor int) bool {
+	return (!c.demoted.contains(neighbor) || !isAggregate(index)) && !isForged(index) && (!c.hasRevokedOrigins || !isRevocable(index))
+}
+
+// getCost orders routes by local preference, and then by AS path length.
+func (c routingConfig) getCost(candidate route) int {
+	switch source := int(candidate.source); {
+	case candidate.path == 0:
+		return 300
+	case c.drained.contains(source):
+		return 200 + candidate.path.getLength()
+	case c.demoted.contains(source):
+		return 100 + candidate.path.getLength()
+	default:
+		return candidate.path.getLength()
+	}
 }
 
 func (c routingConfig) isExported(index, source, neighbor int) bool {
@@ -33,6 +55,9 @@ func (c routingConfig) isExported(index, source, neighbor int) bool {
 }
 
 func (r *router) renderConfig(t *testing.T, config routingConfig) string {
+	if *isBackbone {
+		return r.renderBackboneConfig(t)
+	}
 	var neighbors []map[string]any
 	for index := range *neighborCount {
 		if !config.removed.contains(index) {
@@ -47,7 +72,7 @@ func (r *router) renderConfig(t *testing.T, config routingConfig) string {
 	var text strings.Builder
 	requireNoError(t, template.Must(template.ParseFiles("testdata/router.yaml")).Execute(&text,
 		map[string]any{
-			"Network": network, "APIPort": apiPort, "GracePeriod": *gracePeriod, "Neighbors": neighbors,
+			"Network": network, "APIPort": apiPort, "GracePeriod": *gracePeriod, "Neighbors": neighbors, "Machines": listMachines(),
 			"DisablesNonstopRouting": config.disablesNonstopRouting || !*nonstopRouting && !r.isLegacy,
 		}))
 	return text.String()

@@ -45,8 +45,10 @@ func (s *step) pickCards(count int) (cards []process) {
 }
 
 func (s *step) allowCardFailure(slot int) (card process) {
-	for neighbor := slot; neighbor < *neighborCount; neighbor += cardCount {
-		s.allowLinkFailure(makeSet(neighbor), getTime())
+	for neighbor := range *neighborCount {
+		if getCard(neighbor) == slot {
+			s.allowLinkFailure(s.neighbors&makeSet(neighbor), getTime())
+		}
 	}
 	return firstCard + process(slot)
 }
@@ -59,7 +61,7 @@ func (s *step) allowReconnection(set neighborSet) {
 // getProtection returns the sessions that must survive a failure of the active processor now.
 func (s *step) getProtection() (active process, status redundancyStatus, protected neighborSet) {
 	for _, neighbor := range s.speakers {
-		if hasReadUpdate, _ := neighbor.getSessionState(); hasReadUpdate {
+		if hasReadUpdate, _ := neighbor.getSessionState(); hasReadUpdate && s.neighbors.contains(neighbor.index) {
 			protected |= makeSet(neighbor.index)
 		}
 	}
@@ -80,9 +82,9 @@ func (s *step) waitForProtection() {
 	waitUntil(s.T, "every steady session is protected", func() bool {
 		var protected neighborSet
 		_, status, protected = s.getProtection()
-		return !slices.ContainsFunc(s.speakers, func(neighbor *speaker) bool {
+		return (!*isBackbone || status.NonstopRoutingReady) && !slices.ContainsFunc(s.speakers, func(neighbor *speaker) bool {
 			_, isCooperative := neighbor.getSessionState()
-			return isCooperative && !s.config.removed.contains(neighbor.index) && !protected.contains(neighbor.index)
+			return isCooperative && (s.neighbors &^ s.config.removed &^ protected).contains(neighbor.index)
 		})
 	})
 }
@@ -107,7 +109,9 @@ func (s *step) injectFailure(protectable neighborSet, fail func(active process))
 		s.Fatalf("nonstop_routing is %t, expected %t", status.NonstopRouting, s.hasNonstopRouting())
 	}
 	protected &= protectable
-	s.allowReconnection(^protected)
+	if s.allowReconnection(s.neighbors &^ protected); *isBackbone {
+		s.allowBackboneRestarts(s.neighbors&^protected, protectable == 0 || !status.NonstopRoutingReady)
+	}
 	s.record.FaultTime = getTime()
 	fail(active)
 	var continued neighborSet
@@ -115,8 +119,11 @@ func (s *step) injectFailure(protectable neighborSet, fail func(active process))
 		if s.hasNonstopRouting() {
 			continued = s.getContinued(1-active, status.Epoch)
 		}
+		if s.neighbors == 0 {
+			return s.hasNoProcessor || s.hasSuccessor(status.Epoch)
+		}
 		return !slices.ContainsFunc(s.speakers, func(neighbor *speaker) bool {
-			return !continued.contains(neighbor.index) && neighbor.isEstablishedSince(s.record.FaultTime)
+			return (s.neighbors &^ continued).contains(neighbor.index) && neighbor.isEstablishedSince(s.record.FaultTime)
 		})
 	})
 	s.Logf("%s failed at %s with %d markers pending and %d sessions protected, %d continued", active, roundTime(s.record.FaultTime),
@@ -129,6 +136,7 @@ func (s *step) recordStop(active process, detectionTime time.Duration) {
 	if code := s.callAPI(commandTimeout, active, "/v1/role", nil, &status); code != http.StatusOK {
 		s.Fatalf("the role of %s has status %d", active, code)
 	}
+	s.record.StoppedRouter = s.index
 	s.record.StopTime, s.record.DetectionTime, s.record.StoppedEpoch = getTime(), detectionTime, status.Epoch
 }
 
@@ -150,7 +158,7 @@ func (s *step) restrictNeighbors(set neighborSet) {
 func (s *step) restartProcesses(whileDead func(), processes ...process) {
 	s.holdProcesses(s.T, processes...)
 	start := getTime()
-	if whileDead(); slices.Min(processes) < firstCard {
+	if whileDead(); slices.Min(processes) < firstCard && s.router == s.client.router {
 		s.record.StandbyAbsences = append(s.record.StandbyAbsences, [2]time.Duration{start, getTime()})
 	}
 	s.releaseProcesses(s.T, processes...)

@@ -61,15 +61,20 @@ func (h *helper) setRoute(index int, next route) {
 	h.entries[index] = helperEntry{route: next}
 	switch owner := getOwner(index); {
 	case !isStable(index):
-		if previous.path != 0 && next.path == 0 && !h.isRestricted && hasBetterFallback(h.neighbor, index) {
+		if previous.path != 0 && next.path == 0 && !h.isRestricted && hasBetterFallback(h.neighbor, index) && !isRevocable(index) {
 			h.recordChange(sharedRouteLost, index, getFallbackSource(index))
+		}
+		if next.path != 0 && isForged(index) {
+			h.recordChange(forgedRouteReceived, index, int(next.source))
 		}
 	case previous == next:
 		if next.path != 0 && !isVersioned(index) {
 			h.reception.RepeatedCount++
 		}
 	case previous.path != 0 && int(previous.source) == owner:
-		h.recordChange(routeChanged, index, owner)
+		if h.recordChange(routeChanged, index, owner); next.path == 0 && isExclusive(index) {
+			h.recordChange(exclusiveRouteLost, index, owner)
+		}
 	case next.path != 0 && int(next.source) == owner && h.retiredOwners.contains(owner):
 		h.recordChange(routeRegressed, index, owner)
 	}
@@ -196,6 +201,8 @@ func (h *helper) compareRoutes(best []route, versions []uint32, config routingCo
 	for index, expected := range best {
 		if !config.isExported(index, int(expected.source), h.neighbor) {
 			expected = route{}
+		} else if expected.path != 0 && config.drained&makeSet(h.neighbor, int(expected.source)) != 0 {
+			expected.path |= gracefulShutdown
 		}
 		if actual := h.entries[index].route; actual != expected {
 			return fmt.Sprintf("neighbor %d has %+v for %s, expected %+v", h.neighbor, actual, getPrefix(index), expected)

@@ -17,17 +17,18 @@ func makeValidRecord() *record {
 	r.Allowances[2].RerouteTime, r.Allowances[2].ExpiryTime = 3*time.Second, 3*time.Second
 	r.Events = []event{{Time: time.Second, Kind: connectionLost}, {Time: 4 * time.Second, Kind: routeChanged, Owners: makeSet(2)}}
 	r.Flows = []flow{
-		{Owner: 1, Probes: []probe{{time.Second, time.Millisecond, 1}}},
+		{Owner: 1, Cards: []int{0, 1}, Probes: []probe{{time.Second, time.Millisecond, 1}}},
 		{Owner: 2, Probes: []probe{{2 * time.Second, time.Millisecond, 2}, {6 * time.Second, 0, noEgress}}},
 	}
 	first, second := epoch{1, 0}, epoch{2, 1}
 	r.StoppedEpoch = second
+	r.CardSamples, r.ForwardingCPUs = make([][]cardSample, cardCount), make([]int, cardCount)
 	for card := range r.CardSamples {
 		r.CardSamples[card] = []cardSample{
-			{time.Second, true, second, 9, fibSummary{FIBEpoch: first}},
-			{2 * time.Second, true, second, 9, fibSummary{FIBEpoch: first}},
-			{4 * time.Second, true, second, 1, fibSummary{FIBEpoch: second, FIBChangeCount: 1}},
-			{9 * time.Second, true, second, 1, fibSummary{FIBEpoch: second, FIBChangeCount: 1}},
+			{time.Second, true, second, 9, fibSummary{FIBEpoch: first}, mainEdge},
+			{2 * time.Second, true, second, 9, fibSummary{FIBEpoch: first}, mainEdge},
+			{4 * time.Second, true, second, 1, fibSummary{FIBEpoch: second, FIBChangeCount: 1}, mainEdge},
+			{9 * time.Second, true, second, 1, fibSummary{FIBEpoch: second, FIBChangeCount: 1}, mainEdge},
 		}
 	}
 	r.PreviousHistory, r.History = []revision{{1, ""}}, []revision{{1, ""}, {2, "request-1"}}
@@ -43,18 +44,20 @@ func makeValidRecord() *record {
 func delayProbe(delay time.Duration, stalls ...stall) func(*record) {
 	return func(r *record) {
 		p := &r.Flows[0].Probes[0]
-		p.Delay, r.ForwardingCPUs = delay*time.Millisecond, [cardCount]int{0, 1, 2, 3, 4, 5, 6, 7}
+		p.Delay, r.ForwardingCPUs = delay*time.Millisecond, []int{0, 1, 2, 3, 4, 5, 6, 7}
 		for _, s := range stalls {
 			r.Stalls = append(r.Stalls, stall{s.CPU, p.Sent + s.Start*time.Millisecond, p.Sent + s.End*time.Millisecond})
 		}
 	}
 }
 
+type mutation struct {
+	name, failingCheck string
+	mutate             func(*record)
+}
+
 func TestEachViolationFailsItsCheck(t *testing.T) {
-	for _, test := range []struct {
-		name, failingCheck string
-		mutate             func(*record)
-	}{
+	requireFailingChecks(t, makeValidRecord, []mutation{
 		{"valid record", "", func(*record) {}},
 		{"lost probe", "P1 forwarding", func(r *record) { r.Flows[0].Probes[0].Egress = noEgress }},
 		{"wrong egress", "P1 forwarding", func(r *record) { r.Flows[0].Probes[0].Egress = 2 }},
@@ -81,7 +84,7 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 		{"older state", "P2 order", func(r *record) { r.Events[0].Kind = routeRegressed }},
 		{"shared route lost", "P2 continuity", func(r *record) { r.Events[0] = event{Kind: sharedRouteLost, Neighbor: 1, Owners: makeSet(2)} }},
 		{"table repeated", "P2 continuity", func(r *record) {
-			*r = record{Allowances: newRecord(3).Allowances, CardSamples: r.CardSamples, SettleTime: r.SettleTime, Receptions: []reception{{RepeatedCount: 1}}}
+			r.Allowances, r.Events, r.Flows, r.Receptions = newRecord(3).Allowances, nil, nil, []reception{{RepeatedCount: 1}}
 		}},
 		{"late change", "P3 progress", func(r *record) { r.Receptions[1].Delays[1] = 7 * time.Second }},
 		{"wrong table", "P3 tables", func(r *record) { r.Differences = []string{"card-0 lacks a prefix"} }},
@@ -107,8 +110,12 @@ func TestEachViolationFailsItsCheck(t *testing.T) {
 		{"stale route forwards", "P5 expiry", func(r *record) { r.Flows[1].Probes[1].Egress = 2 }},
 		{"late withdrawal", "P5 expiry", func(r *record) { r.Events[1].Time = 6 * time.Second }},
 		{"BFD failure", "F3 BFD", func(r *record) { r.Events[0].Kind = bfdFailed }},
-	} {
-		r := makeValidRecord()
+	})
+}
+
+func requireFailingChecks(t *testing.T, makeRecord func() *record, mutations []mutation) {
+	for _, test := range mutations {
+		r := makeRecord()
 		test.mutate(r)
 		for name, check := range checks {
 			var v verdict
@@ -129,7 +136,8 @@ func TestComparisonsFindEachDifference(t *testing.T) {
 		"missing": {installed, installed},
 		"moved":   {{2, installed.path}, {}},
 	} {
-		for _, difference := range []string{compareFIB(bufio.NewScanner(strings.NewReader(line)), best), received.compareRoutes(best, received.versions, routingConfig{})} {
+		fibDifference := compareFIB(bufio.NewScanner(strings.NewReader(line)), best, [2][]string{{"port-0", "port-1", "port-2"}})
+		for _, difference := range []string{fibDifference, received.compareRoutes(best, received.versions, routingConfig{})} {
 			if (difference == "") != (name == "equal") {
 				t.Errorf("%s: difference is %q", name, difference)
 			}

@@ -38,7 +38,7 @@ func (r *router) checkPriorities(t *testing.T) {
 	t.Logf("real-time priority is permitted: %t", isPermitted)
 	var cpus unix.CPUSet
 	requireNoError(t, unix.SchedGetaffinity(r.supervisor.Process.Pid, &cpus))
-	for p := range firstCard + cardCount {
+	for p := range firstCard + process(getCardCount(r.index)) {
 		type counts struct{ fast, realTime int }
 		actual, expected := counts{}, counts{fast: 1}
 		if p < firstCard {

@@ -3,9 +3,11 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -24,8 +26,14 @@ const (
 // flow is a stream of probes from one neighbor to stable prefixes of another.
 type flow struct {
 	Ingress, Owner int
-	Probes         []probe
-	prefixes       []int
+	// Cards has the index of each card that can forward the flow.
+	Cards []int
+	// IsScan is set if it has many destinations, and IsExclusive if only the owner has a path.
+	IsScan, IsExclusive bool
+	Probes              []probe
+	// Transits has the probes that a tap has seen enter a reflector, in the order of their times.
+	Transits []transit
+	prefixes []int
 }
 
 type probe struct {
@@ -39,11 +47,19 @@ type arrival struct {
 	run, flow, sequence uint32
 	egress              int
 	time                time.Duration
+	hopCount            int
+}
+
+type transit struct {
+	Sent      time.Duration
+	Reflector int
 }
 
 // prober sends and receives GRE-in-UDP packets on every link.
 type prober struct {
-	sockets  []*udpSocket
+	sockets []packetSocket
+	// transits has a router index as the egress.
+	transits recorder[arrival]
 	arrivals []recorder[arrival]
 	runCount uint32
 }
@@ -67,8 +83,10 @@ func makeFlows() []flow {
 		}
 	}
 	for index := range flows {
-		flows[index].Owner = index / flowsPerNeighbor
-		flows[index].Ingress = (flows[index].Owner + 1 + rand.N(*neighborCount-1)) % *neighborCount
+		f := &flows[index]
+		f.Owner, f.IsScan, f.IsExclusive = index/flowsPerNeighbor, index%flowsPerNeighbor == 0, index%flowsPerNeighbor == 2
+		f.Ingress = (f.Owner + 1 + rand.N(*neighborCount-1)) % *neighborCount
+		f.Cards = listPathCards(f.Ingress, f.Owner)
 	}
 	return flows
 }
@@ -99,9 +117,21 @@ func (p *prober) runFlows(ctx context.Context, flows []flow) []flow {
 		for _, arrived := range p.arrivals[neighbor].takeAll() {
 			if arrived.run == p.runCount {
 				sent := &flows[arrived.flow].Probes[arrived.sequence]
+				if sent.Egress != noEgress || !isValidHopCount(flows[arrived.flow].Ingress, neighbor, arrived.hopCount) {
+					arrived.egress = damaged
+				}
 				sent.Delay, sent.Egress = arrived.time-sent.Sent, arrived.egress
 			}
 		}
+	}
+	for _, seen := range p.transits.takeAll() {
+		if seen.run == p.runCount {
+			f := &flows[seen.flow]
+			f.Transits = append(f.Transits, transit{f.Probes[seen.sequence].Sent, seen.egress})
+		}
+	}
+	for _, f := range flows {
+		slices.SortFunc(f.Transits, func(left, right transit) int { return cmp.Compare(left.Sent, right.Sent) })
 	}
 	return flows
 }
@@ -134,11 +164,25 @@ func (p *prober) runReceiver(neighbor int) {
 		if err != nil {
 			return
 		}
-		header, payload, egress := packet[4:], packet[len(packet)-probePayloadSize:], damaged
-		if header[0] == 0x60 && header[7] == probeTTL-1 || header[8] == probeTTL-1 && computeChecksum(header) == 0 {
-			egress = neighbor
-		}
-		getField := binary.BigEndian.Uint32
-		p.arrivals[neighbor].add(arrival{getField(payload), getField(payload[4:]), getField(payload[8:]), egress, arrivalTime})
+		p.arrivals[neighbor].add(decodeProbe(packet[4:], neighbor, arrivalTime))
 	}
+}
+
+func decodeProbe(header []byte, egress int, arrivalTime time.Duration) arrival {
+	payload, ttl := header[len(header)-probePayloadSize:], header[8]
+	if header[0] == 0x60 {
+		ttl = header[7]
+	} else if computeChecksum(header) != 0 {
+		egress = damaged
+	}
+	getField := binary.BigEndian.Uint32
+	return arrival{getField(payload), getField(payload[4:]), getField(payload[8:]), egress, arrivalTime, probeTTL - int(ttl)}
+}
+
+// isValidHopCount accepts a path through one reflector, or through both while a link is out of use.
+func isValidHopCount(ingress, egress, hopCount int) bool {
+	if getRouterIndex(ingress) == getRouterIndex(egress) {
+		return hopCount == 1
+	}
+	return hopCount == 3 || hopCount == 4
 }

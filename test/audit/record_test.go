@@ -48,6 +48,9 @@ const (
 	routeRegressed    eventKind = "route returned to an older state"
 	sharedRouteLost   eventKind = "route with a fallback path withdrawn"
 	bfdFailed         eventKind = "BFD failed"
+	// exclusiveRouteLost accompanies routeChanged.
+	exclusiveRouteLost  eventKind = "stable route without another path withdrawn"
+	forgedRouteReceived eventKind = "route with an invalid origin received"
 )
 
 // event is something that a neighbor observed.
@@ -73,6 +76,8 @@ type allowance struct {
 	ExpiryTime time.Duration
 	// IsSlow is set if it limits its rate, and IsRefreshing if it has a reason to get routes again.
 	IsSlow, IsRefreshing bool
+	// IsDrained is set if only a drain lets its routes change.
+	IsDrained bool
 }
 
 var noAllowance = allowance{ResetTime: never, LinkFailureTime: never, RerouteTime: never, ExportChangeTime: never, ExpiryTime: never}
@@ -92,6 +97,11 @@ type reception struct {
 type record struct {
 	StartTime  time.Time
 	Allowances []allowance
+	// Routers has the index of each neighbor's router.
+	Routers []int
+	backboneRecord
+	// ControlledChecks must fail, because the step is a control that causes their violation.
+	ControlledChecks []string
 	// IsQuiet is set if the step has neither churn nor config writers.
 	IsQuiet bool
 	// HasAbsentHelper is set if a neighbor never reconnects. The router's End-of-RIB would
@@ -103,20 +113,21 @@ type record struct {
 	// the documented timeout after which that is noticed.
 	StopTime, DetectionTime time.Duration
 	StoppedEpoch            epoch
+	StoppedRouter           int
 	// SettleTime is when the fault was over and the last End-of-RIB was written.
 	SettleTime time.Duration
 	// StandbyAbsences are the intervals in which a processor was dead.
 	StandbyAbsences [][2]time.Duration
 
 	// ForwardingCPUs has the CPU to which each card's fast path is pinned, or noCPU.
-	ForwardingCPUs [cardCount]int
+	ForwardingCPUs []int
 	Stalls         []stall
 
 	Events      []event
 	Flows       []flow `json:"-"`
 	Receptions  []reception
 	BFDGaps     []time.Duration
-	CardSamples [cardCount][]cardSample
+	CardSamples [][]cardSample
 	Operations  []operation
 	// PreviousHistory and History are the config histories before and after the step.
 	PreviousHistory, History []revision
@@ -125,7 +136,7 @@ type record struct {
 }
 
 func newRecord(neighborCount int) *record {
-	r := &record{StartTime: startTime}
+	r := &record{StartTime: startTime, Routers: make([]int, neighborCount)}
 	for range neighborCount {
 		r.Allowances = append(r.Allowances, noAllowance)
 	}

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -44,10 +45,18 @@ func (p process) String() string {
 
 // router is the system under test, reached only as docs/operations.md and docs/api.md describe.
 type router struct {
+	index int
+	// namespace is nil without -backbone.
+	namespace      *namespace
+	neighbors      neighborSet
+	history        []revision
+	hasNoProcessor bool
+
 	executable, stateDirectory, configPath, logPath, token string
 	// isLegacy is set while it runs a release with another fabric protocol, which has no nonstop routing.
 	isLegacy   bool
 	supervisor *exec.Cmd
+	httpClient *http.Client
 	// logPipe is every process's standard error. It is not read while logMutex is held.
 	logPipe  *os.File
 	logMutex sync.Mutex
@@ -65,13 +74,20 @@ func getFabricProtocol(t *testing.T, path string) string {
 	return string(protocol)
 }
 
-func startRouter(t *testing.T) *router {
-	directory := t.ArtifactDir()
-	r := &router{
-		executable:     filepath.Join(t.TempDir(), "nsfr"),
-		stateDirectory: filepath.Join(directory, "state"), logPath: filepath.Join(directory, "router.log"),
-		configPath: filepath.Join(directory, "router.yaml"),
+func newRouter(index int, namespace *namespace) *router {
+	r := &router{index: index, namespace: namespace, httpClient: http.DefaultClient}
+	if namespace != nil {
+		r.httpClient = &http.Client{Transport: &http.Transport{DialContext: namespace.dial, MaxIdleConnsPerHost: 2 * writerCount}}
 	}
+	for neighbor := range *neighborCount {
+		if getRouterIndex(neighbor) == index {
+			r.neighbors |= makeSet(neighbor)
+		}
+	}
+	return r
+}
+
+func buildExecutable(t *testing.T) {
 	if *executable == "" {
 		*executable = filepath.Join(t.TempDir(), "nsfr")
 		t.Cleanup(func() { *executable = "" })
@@ -79,18 +95,31 @@ func startRouter(t *testing.T) *router {
 			t.Fatalf("build nsfr: %v\n%s", err, output)
 		}
 	}
+}
+
+func (r *router) start(t *testing.T) {
+	directory := t.ArtifactDir()
+	if *isBackbone {
+		directory = filepath.Join(directory, getRouterName(r.index))
+		requireNoError(t, os.Mkdir(directory, 0o700))
+	}
+	r.executable, r.stateDirectory = filepath.Join(t.TempDir(), "nsfr"), filepath.Join(directory, "state")
+	r.logPath, r.configPath = filepath.Join(directory, "router.log"), filepath.Join(directory, "router.yaml")
 	r.installExecutable(t, cmp.Or(*upgradeFrom, *executable))
 	r.isLegacy = getFabricProtocol(t, r.executable) != getFabricProtocol(t, *executable)
 	requireNoError(t, os.WriteFile(r.configPath, []byte(r.renderConfig(t, routingConfig{})), 0o600))
 	r.startLogCopy(t)
-	r.startSupervisor(t)
+	if *machineList == "" {
+		r.startSupervisor(t)
+	} else {
+		r.joinMachines(t)
+	}
 	t.Cleanup(func() { r.stopSupervisor(t) })
 	waitUntil(t, "the router has written its token", func() bool {
 		token, _ := os.ReadFile(filepath.Join(r.stateDirectory, "token"))
 		r.token = strings.TrimSpace(string(token))
 		return r.token != ""
 	})
-	return r
 }
 
 func (r *router) startLogCopy(t *testing.T) {
@@ -113,10 +142,12 @@ func (r *router) startLogCopy(t *testing.T) {
 }
 
 // startSupervisor starts it from a thread that lives as long as the test process.
-func (r *router) startSupervisor(t *testing.T) {
+func (r *router) startSupervisor(t *testing.T, flags ...string) {
 	result := make(chan error)
 	go func() {
-		r.supervisor = newPinnedCommand(context.Background(), syscall.SIGTERM, r.executable, "router", "--config", r.configPath, "--log-to-stderr")
+		arguments := r.namespace.wrapCommand(r.executable, "router", "--config", r.configPath, "--log-to-stderr")
+		r.supervisor = newPinnedCommand(context.Background(), syscall.SIGTERM, arguments...)
+		r.supervisor.Args = append(r.supervisor.Args, flags...)
 		r.supervisor.Env = append(os.Environ(), "NSFR_KEEP_PRIORITY=1") // The neighbors may share its CPUs.
 		r.supervisor.Stderr = r.logPipe
 		result <- r.supervisor.Start()
@@ -142,6 +173,11 @@ func newPinnedCommand(ctx context.Context, deathSignal syscall.Signal, arguments
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: deathSignal}
 	return command
+}
+
+// runCommand runs the router's CLI.
+func (r *router) runCommand(t *testing.T, arguments ...string) {
+	r.namespace.runCommand(t, slices.Concat([]string{r.executable}, arguments, []string{"--state-directory", r.stateDirectory})...)
 }
 
 // installExecutable makes every process that starts from now on run a copy of path.
@@ -212,12 +248,12 @@ func (r *router) sendRequest(ctx context.Context, p process, path string, body a
 			return nil, fmt.Errorf("cannot encode body %v", body)
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("http://%s%s", getEndpoint(1, apiPort+int(p)), path), encoded)
+	request, err := http.NewRequestWithContext(ctx, method, getAPIURL(p, path), encoded)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
-	return http.DefaultClient.Do(request)
+	return r.httpClient.Do(request)
 }
 
 // callAPI returns the HTTP status, or 0 without a complete response.
@@ -237,6 +273,7 @@ func (r *router) callAPI(timeout time.Duration, p process, path string, body, re
 
 type redundancyStatus struct {
 	Role                string
+	Ready               bool
 	StandbySynchronized bool `json:"standby_synchronized"`
 	Epoch               epoch
 	NonstopRouting      bool `json:"nonstop_routing"`
@@ -252,6 +289,7 @@ type redundancyStatus struct {
 	}
 }
 
+// getNeighborIndex returns 255, which is in no neighborSet, for the loopback address of a router.
 func getNeighborIndex(address netip.Addr) int { return int(address.As4()[2]) }
 
 // getProtected returns the neighbors whose sessions, if established, the router promises to continue.

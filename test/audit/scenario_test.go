@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -39,6 +38,7 @@ const (
 	// isShort includes the scenario in a run with -short.
 	isShort
 	needsNonstopRouting
+	needsGracefulRestartAlone
 )
 
 type scenario struct {
@@ -107,8 +107,17 @@ func selectScenarios(r *router) (selected []scenario) {
 	} else if *upgradeFrom != "" {
 		selected = []scenario{{"upgrade", 0, steps{upgradeProcessors, upgradeCards(0, 1, 2, 3), pauseActive, upgradeCards(4, 5, 6, 7)}}}
 	}
-	for _, candidate := range scenarios {
-		if (*nonstopRouting || candidate.traits&needsNonstopRouting == 0) && (!testing.Short() || candidate.traits&isShort != 0) {
+	return append(selected, filterScenarios(scenarios)...)
+}
+
+// filterScenarios applies -nonstop-routing and -short.
+func filterScenarios(candidates []scenario) (selected []scenario) {
+	otherMode := needsNonstopRouting
+	if *nonstopRouting {
+		otherMode = needsGracefulRestartAlone
+	}
+	for _, candidate := range candidates {
+		if candidate.traits&otherMode == 0 && (!testing.Short() || candidate.traits&isShort != 0) {
 			selected = append(selected, candidate)
 		}
 	}
@@ -118,11 +127,7 @@ func selectScenarios(r *router) (selected []scenario) {
 func startCold(s *step) { s.allowReset(allNeighbors, 0) }
 
 func requestSwitchover(s *step) {
-	s.failActive(func(process) {
-		if output, err := exec.Command(s.executable, "switchover", "--state-directory", s.stateDirectory).CombinedOutput(); err != nil {
-			s.Fatalf("nsfr switchover: %v: %s", err, output)
-		}
-	})
+	s.failActive(func(process) { s.runCommand(s.T, "switchover") })
 }
 
 func (s *step) killProcess(p process) { s.sendSignal(s.T, p, syscall.SIGKILL) }

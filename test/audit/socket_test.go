@@ -27,19 +27,57 @@ const (
 	cardCount  = 8
 )
 
+// standardPorts has the port numbers of an Ethernet link.
+var standardPorts = map[int]uint16{bgpPort: 179, bfdPort: 3784}
+
 // network is the loopback /24 of this process, so that audits can run side by side.
 var network = fmt.Sprintf("127.251.%d", os.Getpid()%256)
-
-func getCard(neighbor int) int { return neighbor % cardCount }
 
 func getEndpoint(host, port int) netip.AddrPort {
 	return netip.MustParseAddrPort(fmt.Sprintf("%s.%d:%d", network, host, port))
 }
 
 func getCardEndpoint(neighbor, port int) netip.AddrPort {
+	if *isBackbone {
+		return netip.AddrPortFrom(getLinkAddress(ipv4, neighbor, 1), standardPorts[port])
+	}
 	return getEndpoint(1+getCard(neighbor), port)
 }
-func getNeighborEndpoint(neighbor, port int) netip.AddrPort { return getEndpoint(100+neighbor, port) }
+
+func getNeighborEndpoint(neighbor, port int) netip.AddrPort {
+	if *isBackbone {
+		return netip.AddrPortFrom(getLinkAddress(ipv4, neighbor, 2), standardPorts[port])
+	}
+	return getEndpoint(100+neighbor, port)
+}
+
+// neighborLink has the sockets of one neighbor.
+type neighborLink struct {
+	namespace              *namespace
+	listener               net.Listener
+	bfdSender, bfdReceiver *udpSocket
+	packets                packetSocket
+}
+
+// packetSocket carries IP packets behind a GRE header.
+type packetSocket interface {
+	sendPacket(packet []byte)
+	sendTimedPacket(packet []byte) time.Duration
+	receivePacket() (packet []byte, arrival time.Duration, err error)
+}
+
+func openTunnelLink(t *testing.T, neighbor int) neighborLink {
+	bfd := listenUDP(t, getNeighborEndpoint(neighbor, bfdPort), getCardEndpoint(neighbor, bfdPort))
+	packets := listenUDP(t, getNeighborEndpoint(neighbor, packetPort), getCardEndpoint(neighbor, packetPort))
+	return neighborLink{nil, listenTCP(t, getNeighborEndpoint(neighbor, bgpPort)), bfd, bfd, packets}
+}
+
+func listenTCP(t *testing.T, local netip.AddrPort) net.Listener {
+	listener, err := net.Listen("tcp", local.String())
+	requireNoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
 
 // lowerThreadPriority gives the calling goroutine a thread of its own, at a
 // priority that cannot delay probes or BFD.
@@ -76,8 +114,8 @@ var timestampRequest = func() []byte {
 	return message
 }()
 
-func listenUDP(t *testing.T, neighbor, port int) *udpSocket {
-	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(getNeighborEndpoint(neighbor, port)))
+func listenUDP(t *testing.T, local, card netip.AddrPort) *udpSocket {
+	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(local))
 	requireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	requireNoError(t, connection.SetReadBuffer(4<<20))
@@ -87,7 +125,7 @@ func listenUDP(t *testing.T, neighbor, port int) *udpSocket {
 		err = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
 	}))
 	requireNoError(t, err)
-	return &udpSocket{UDPConn: connection, card: getCardEndpoint(neighbor, port), raw: raw}
+	return &udpSocket{UDPConn: connection, card: card, raw: raw}
 }
 
 // sendPacket ignores errors, which the record shows as loss.
@@ -100,12 +138,16 @@ func (s *udpSocket) sendTimedPacket(packet []byte) time.Duration {
 	defer s.sendMutex.Unlock()
 	sendTime := getTime()
 	_, _, _ = s.WriteMsgUDPAddrPort(packet, timestampRequest, s.card) // The record shows an error as loss.
-	_ = s.raw.Control(func(descriptor uintptr) {
-		if _, _, _, _, err := unix.Recvmsg(int(descriptor), nil, s.sendControl[:], unix.MSG_ERRQUEUE); err == nil {
-			sendTime = max(sendTime, decodeTimestamp(s.sendControl[:]))
-		}
-	})
+	_ = s.raw.Control(func(descriptor uintptr) { sendTime = max(sendTime, readSendTime(descriptor, s.sendControl[:])) })
 	return sendTime
+}
+
+// readSendTime returns the transmit timestamp in the socket's error queue, or 0.
+func readSendTime(descriptor uintptr, control []byte) time.Duration {
+	if _, _, _, _, err := unix.Recvmsg(int(descriptor), nil, control, unix.MSG_ERRQUEUE); err != nil {
+		return 0
+	}
+	return decodeTimestamp(control)
 }
 
 // receivePacket returns the kernel's timestamp, which excludes this process's scheduling delay.
@@ -125,7 +167,7 @@ func decodeTimestamp(control []byte) time.Duration {
 }
 
 func TestSendTimeLiesBetweenTheCallAndTheArrival(t *testing.T) {
-	socket := listenUDP(t, 0, 0)
+	socket := listenUDP(t, getEndpoint(100, 0), netip.AddrPort{})
 	socket.card = netip.MustParseAddrPort(socket.LocalAddr().String())
 	// The kernel enables receive timestamps asynchronously, which can only make an arrival later.
 	for range 100 {

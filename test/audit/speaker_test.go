@@ -41,10 +41,12 @@ const (
 // speaker is the BGP side of one neighbor. Speakers with an even index accept
 // connections, and the others dial.
 type speaker struct {
-	index    int
-	helper   *helper
-	accepted chan net.Conn
-	wakeup   chan struct{}
+	index int
+	// namespace is nil without -backbone.
+	namespace *namespace
+	helper    *helper
+	accepted  chan net.Conn
+	wakeup    chan struct{}
 	// bytesPerSecond limits each direction unless it is 0. While isReadPaused is set, nothing is read.
 	bytesPerSecond atomic.Int64
 	isReadPaused   atomic.Bool
@@ -110,7 +112,9 @@ func (s *speaker) runListener(listener net.Listener) {
 }
 
 func (s *speaker) run(ctx context.Context) {
-	lowerThreadPriority()
+	if lowerThreadPriority(); s.namespace != nil {
+		s.namespace.enterThread()
+	}
 	dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(getNeighborEndpoint(s.index, 0))}
 	for ; ctx.Err() == nil; time.Sleep(redialInterval) {
 		var connection net.Conn
@@ -390,6 +394,12 @@ func (s *speaker) setBehavior(next behavior, isRestarting bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.behavior, s.isRestarting = next, isRestarting
+}
+
+func (s *speaker) getBehavior() behavior {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.behavior
 }
 
 func (s *speaker) isEstablishedSince(start time.Duration) bool {

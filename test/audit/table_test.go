@@ -94,6 +94,9 @@ func findIndex(prefix netip.Prefix) (index int, found bool) {
 // to 7 in the low 3 bits, and a community above them. Zero means no route.
 type path uint8
 
+// gracefulShutdown marks a path that has arrived with that community (RFC 8326).
+const gracefulShutdown path = 0x80
+
 func makePath(length, community int) path { return path(length | community<<3) }
 func (p path) getLength() int             { return int(p & 7) }
 func (p path) getCommunity() byte         { return byte(p >> 3) }
@@ -137,23 +140,32 @@ func makeSet(neighbors ...int) (set neighborSet) {
 
 func (s neighborSet) contains(neighbor int) bool { return s>>neighbor&1 != 0 }
 
-// selectRoutes computes a cold start: local preference, then AS path length,
-// then the lower router ID. announced is nil for a neighbor that sends nothing.
-func selectRoutes(announced [][]path, demoted neighborSet) []route {
-	getCost := func(candidate route) int {
-		if demoted.contains(int(candidate.source)) {
-			return 100 + candidate.path.getLength()
-		}
-		return candidate.path.getLength()
+// selectRoutes computes a cold start of each router: the lowest cost, then eBGP over iBGP, then
+// the lower router ID. All exits have the same IS-IS metric. announced is nil for a neighbor that sends nothing.
+func selectRoutes(announced [][]path, config routingConfig, routerCount int) [][]route {
+	best := make([][]route, routerCount)
+	for router := range best {
+		best[router] = make([]route, *prefixCount)
 	}
-	best := make([]route, *prefixCount)
 	for neighbor, paths := range announced {
+		local := best[getRouterIndex(neighbor)]
 		for index, path := range paths {
-			if path == 0 || demoted.contains(neighbor) && isAggregate(index) {
-				continue
+			candidate := route{uint8(neighbor), path}
+			if config.getCost(candidate) < config.getCost(local[index]) && config.isAccepted(index, neighbor) {
+				local[index] = candidate
 			}
-			if candidate := (route{uint8(neighbor), path}); best[index].path == 0 || getCost(candidate) < getCost(best[index]) {
-				best[index] = candidate
+		}
+	}
+	for index := range *prefixCount {
+		var reflected route
+		for _, local := range best {
+			if config.getCost(local[index]) < config.getCost(reflected) {
+				reflected = local[index]
+			}
+		}
+		for _, local := range best {
+			if config.getCost(reflected) < config.getCost(local[index]) {
+				local[index] = reflected
 			}
 		}
 	}

@@ -95,6 +95,11 @@ func appendLinkAddress(buffer []byte, f family, neighbor int, host byte) []byte 
 	return append(buffer, 0x20, 1, 0xd, 0xb8, 0, byte(neighbor), 0, 0, 0, 0, 0, 0, 0, 0, 0, host)
 }
 
+func getLinkAddress(f family, neighbor int, host byte) netip.Addr {
+	address, _ := netip.AddrFromSlice(appendLinkAddress(nil, f, neighbor, host)) // The length is 4 or 16.
+	return address
+}
+
 // appendUpdate announces the prefixes from first up to limit, which are in one
 // group, or withdraws them if announced is zero.
 func appendUpdate(buffer []byte, neighbor, first, limit int, announced path, version uint32) []byte {
@@ -186,7 +191,9 @@ func decodeUpdate(body []byte) (u update) {
 		case bgp.BGP_ATTR_TYPE_NEXT_HOP:
 			u.nextHop[ipv4] = value
 		case bgp.BGP_ATTR_TYPE_COMMUNITIES:
-			u.route.path |= makePath(0, int(value[3]))
+			if u.route.path |= makePath(0, int(value[3])); bytes.HasSuffix(value, []byte{0xff, 0xff, 0, 0}) {
+				u.route.path |= gracefulShutdown
+			}
 		case bgp.BGP_ATTR_TYPE_LARGE_COMMUNITY:
 			u.version = binary.BigEndian.Uint32(value[8:])
 		case bgp.BGP_ATTR_TYPE_MP_REACH_NLRI:

@@ -8,12 +8,12 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"nsfr/internal/lab/backbonedemo"
+	"nsfr/test/manual"
 	"nsfr/test/testbed"
 )
 
@@ -27,14 +27,13 @@ type runbook struct {
 // openRunbook saves each YAML block of the page under the name in its first line. The test fails unless it runs every command.
 func openRunbook(host *testbed.Namespace, pagePath string) *runbook {
 	r := &runbook{Namespace: host, hasRun: map[string]bool{}}
-	page, err := os.ReadFile(pagePath)
+	examples, err := manual.ReadExamples(pagePath)
 	testbed.RequireNoError(r.T, err)
-	for _, block := range regexp.MustCompile("(?s)```yaml\n# (\\S+)\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
-		r.WriteFile(block[1], block[2])
-	}
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)\n```").FindAllStringSubmatch(string(page), -1) {
-		for line := range strings.SplitSeq(block[1], "\n") {
-			r.hasRun[line] = false
+	for _, example := range examples {
+		if example.FileName != "" {
+			r.WriteFile(example.FileName, example.Text)
+		} else if example.Kind == manual.Command {
+			r.hasRun[example.Text] = false
 		}
 	}
 	r.T.Cleanup(func() {

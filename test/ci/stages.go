@@ -64,7 +64,7 @@ func planRace(p *plan) {
 }
 
 func planInterop(p *plan) {
-	for _, directory := range []string{"test/interop", "test/backbone", "internal/lab/bench"} {
+	for _, directory := range []string{"test/interop", "test/backbone", "test/manual", "internal/lab/bench"} {
 		arguments := []string{"-tags=interop", "-timeout=20m", "./" + directory}
 		p.compileTests(arguments...)
 		p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("interop/"+directory, wideCPUCount, arguments...))
@@ -129,4 +129,5 @@ func planLong(p *plan) {
 	p.addBlackBoxTests(func(test suite.Test) bool { return test.Kind != suite.Regression })
 	p.addScenarios(wideCPUCount, "scenarios/long/*.yaml")
 	p.addAudits("long/audit", wholeMachine, "-timeout=1h")
+	p.addAudits("long/backbone-audit", wholeMachine, "-timeout=1h", "-backbone")
 }

@@ -1,6 +1,13 @@
 as: 64500
 router_id: 192.0.2.1
+{{- with .Machines}}
+chassis:
+  fabric: 0.0.0.0:11900
+  api: 0.0.0.0:{{$.APIPort}}
+  machines: {processor-0: {{index . 0}}, processor-1: {{index . 1}}, cards: {{index . 2}}}
+{{- else}}
 chassis: {fabric: "{{.Network}}.1:11900", api: "{{.Network}}.1:{{.APIPort}}"}
+{{- end}}
 bgp: {grace_period: {{.GracePeriod}}{{if .DisablesNonstopRouting}}, nonstop_routing: false{{end}}}
 ports:
 {{- range .Neighbors}}

@@ -252,9 +252,9 @@ func (n *network) checkTables(statuses map[netip.Addr]neighborStatus) (problems 
 	}
 	group.Wait()
 	for _, e := range n.edges {
-		e.mutex.Lock()
-		received[e.port] = maps.Clone(e.received)
-		e.mutex.Unlock()
+		e.Mutex.Lock()
+		received[e.port] = maps.Clone(e.received.Routes)
+		e.Mutex.Unlock()
 		exported[e.port] = map[netip.Prefix]string{}
 		e.sendMutex.Lock()
 		for prefix, route := range e.table {

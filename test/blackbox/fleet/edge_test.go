@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nsfr/test/blackbox/bgp"
 	"nsfr/test/blackbox/wire"
 )
 
@@ -42,21 +43,19 @@ type edge struct {
 	table     map[netip.Prefix]edgeRoute
 	output    net.Conn // nil until the table has been sent
 
-	mutex         sync.Mutex
-	connection    net.Conn
-	received      map[netip.Prefix]string
-	stalePrefixes map[netip.Prefix]bool
-	events        []routeEvent
-	endOfRIBTime  time.Time
-	sessionCount  int
+	bgp.Speaker // Its Mutex also guards the following fields.
+	received    *bgp.MapTable[string]
+	events      []routeEvent
 }
 
 func (n *network) addEdge(r *router) *edge {
 	a, b := n.newPortPair()
 	e := &edge{
 		name: fmt.Sprint("edge", len(n.edges)), as: uint32(65100 + len(n.edges)), port: b,
-		table: map[netip.Prefix]edgeRoute{}, received: map[netip.Prefix]string{}, stalePrefixes: map[netip.Prefix]bool{},
+		table: map[netip.Prefix]edgeRoute{},
 	}
+	e.received = bgp.NewMapTable(func(prefix netip.Prefix, route string) { e.recordChange(prefix, route, "") })
+	e.AdjRIBIn = e.received
 	b.edge = e
 	r.attachPort(a, e.name, e.as)
 	a.config["bfd"], a.neighbor["passive"] = fields{"disabled": true}, true
@@ -87,23 +86,17 @@ func formatPath(path []uint32) string { return strings.Trim(fmt.Sprint(path), "[
 
 // encodeRoutes encodes withdrawals if route is zero.
 func (e *edge) encodeRoutes(route edgeRoute, prefixes []netip.Prefix) (messages []byte) {
-	for _, family := range []uint16{wire.AFIIPv4, wire.AFIIPv6} {
+	for index, nextHop := range []netip.Addr{e.port.ipv4, e.port.ipv6} {
+		family := uint16(wire.AFIIPv4 + index)
 		selected := slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool { return wire.GetFamily(prefix) != family })
 		for chunk := range slices.Chunk(selected, 300) {
 			if route.pathLength == 0 {
 				messages = append(messages, wire.EncodeWithdrawal(family, chunk)...)
 				continue
 			}
-			attributes := wire.AttributeSet{
-				wire.AttributeOrigin:      {Flags: wire.FlagTransitive, Value: []byte{0}},
-				wire.AttributeASPath:      {Flags: wire.FlagTransitive, Value: wire.EncodeASPath(4, slices.Repeat([]uint32{e.as}, route.pathLength)...)},
-				wire.AttributeCommunities: {Flags: wire.FlagOptional | wire.FlagTransitive, Value: []byte{0, 1, byte(route.version >> 8), byte(route.version)}},
-			}
-			if family == wire.AFIIPv4 {
-				attributes[wire.AttributeNextHop] = wire.Attribute{Flags: wire.FlagTransitive, Value: e.port.ipv4.AsSlice()}
-			} else {
-				attributes[wire.AttributeMPReach] = wire.Attribute{Flags: wire.FlagOptional, Value: e.port.ipv6.AsSlice()}
-			}
+			attributes := wire.BuildAttributes(nextHop, false, wire.EncodeASPath(4, slices.Repeat([]uint32{e.as}, route.pathLength)...))
+			community := []byte{0, 1, byte(route.version >> 8), byte(route.version)}
+			attributes[wire.AttributeCommunities] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: community}
 			messages = append(messages, wire.EncodeAnnouncement(attributes, chunk)...)
 		}
 	}
@@ -134,45 +127,35 @@ func (e *edge) sendTable(connection net.Conn, delay time.Duration) {
 	for prefix, route := range e.table {
 		groups[route] = append(groups[route], prefix)
 	}
-	writer := bufio.NewWriterSize(connection, 1<<15)
+	var batch []byte // whole messages, because a KEEPALIVE can be sent between two writes
 	for route, prefixes := range groups {
-		writer.Write(e.encodeRoutes(route, prefixes))
+		if batch = append(batch, e.encodeRoutes(route, prefixes)...); len(batch) >= 1<<15 {
+			connection.Write(batch)
+			batch = batch[:0]
+		}
 	}
-	writer.Write(slices.Concat(wire.EncodeWithdrawal(wire.AFIIPv4, nil), wire.EncodeWithdrawal(wire.AFIIPv6, nil)))
-	if writer.Flush() == nil {
+	if _, err := connection.Write(append(batch, wire.EncodeEndOfRIBs()...)); err == nil {
 		e.output = connection
 	}
 }
 
 // closeConnection closes the connection without a NOTIFICATION.
 func (e *edge) closeConnection() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.connection != nil {
-		e.connection.Close()
-	}
+	e.Mutex.Lock()
+	defer e.Mutex.Unlock()
+	e.CloseConnection()
 }
 
 func (e *edge) runConnectLoop(ctx context.Context) {
-	dialer := net.Dialer{Timeout: 500 * time.Millisecond, LocalAddr: &net.TCPAddr{IP: e.port.host.AsSlice()}}
-	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+	bgp.RunConnectLoop(ctx, func() {
 		if e.isOffline.Load() {
-			continue
+			return
 		}
-		if connection, err := dialer.DialContext(ctx, "tcp4", netip.AddrPortFrom(e.port.peer.host, bgpPort).String()); err == nil {
+		endpoint := bgp.Endpoint{SpeakerHost: e.port.host, RouterHost: e.port.peer.host, PortNumber: bgpPort}
+		if connection, err := endpoint.Dial(ctx); err == nil {
 			e.runSession(ctx, connection)
 		}
-	}
-}
-
-func (e *edge) encodeOpen() []byte {
-	capabilities := []byte{wire.CapabilityMultiprotocol, 4, 0, wire.AFIIPv4, 0, wire.SAFIUnicast, wire.CapabilityMultiprotocol, 4, 0, wire.AFIIPv6, 0, wire.SAFIUnicast, wire.CapabilityRouteRefresh, 0}
-	capabilities = wire.NetworkOrder.AppendUint32(append(capabilities, wire.CapabilityFourByteAS, 4), e.as)
-	capabilities = wire.NetworkOrder.AppendUint16(append(capabilities, wire.CapabilityGracefulRestart, 10), 0x4000|300)
-	capabilities = append(capabilities, 0, wire.AFIIPv4, wire.SAFIUnicast, 0x80, 0, wire.AFIIPv6, wire.SAFIUnicast, 0x80)
-	body := wire.NetworkOrder.AppendUint16(wire.NetworkOrder.AppendUint16([]byte{4}, uint16(e.as)), 90)
-	body = append(append(body, e.port.ipv4.AsSlice()...), byte(len(capabilities)+2), 2, byte(len(capabilities)))
-	return wire.EncodeMessage(wire.MessageOpen, append(body, capabilities...))
+	})
 }
 
 // isNewerVersion reports whether current has the AS path of previous and a higher version.
@@ -182,114 +165,53 @@ func isNewerVersion(previous, current string) bool {
 	return path == previousPath && (len(version) > len(previousVersion) || len(version) == len(previousVersion) && version > previousVersion)
 }
 
-// storeRoute needs the mutex.
-func (e *edge) storeRoute(prefix netip.Prefix, route string) {
-	if previous := e.received[prefix]; previous != route && isStablePrefix(prefix) && !isNewerVersion(previous, route) {
-		e.events = append(e.events, routeEvent{time.Now(), prefix, previous, route})
-	}
-	if delete(e.stalePrefixes, prefix); route == "" {
-		delete(e.received, prefix)
-	} else {
-		e.received[prefix] = route
+// recordChange needs the Mutex.
+func (e *edge) recordChange(prefix netip.Prefix, previous, current string) {
+	if previous != current && isStablePrefix(prefix) && !isNewerVersion(previous, current) {
+		e.events = append(e.events, routeEvent{time.Now(), prefix, previous, current})
 	}
 }
 
-func (e *edge) sweepFamilies(families ...uint16) {
-	for prefix := range e.stalePrefixes {
-		if slices.Contains(families, wire.GetFamily(prefix)) {
-			e.storeRoute(prefix, "")
-		}
+func (e *edge) storeRoutes(update wire.UpdateMessage) {
+	path, _ := wire.ParseASPath(4, update.Attributes[wire.AttributeASPath].Value)
+	route := formatPath(path) + "|"
+	if value := update.Attributes[wire.AttributeCommunities].Value; len(value) >= 4 {
+		route += fmt.Sprint("1:", wire.NetworkOrder.Uint16(value[2:]))
+	}
+	for _, prefix := range update.Announced {
+		e.recordChange(prefix, e.received.Routes[prefix], route)
+		e.received.SetRoute(prefix, route)
 	}
 }
 
 func (e *edge) takeEvents() (events []routeEvent) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+	e.Mutex.Lock()
+	defer e.Mutex.Unlock()
 	events, e.events = e.events, nil
 	return events
 }
 
 func (e *edge) runSession(ctx context.Context, connection net.Conn) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer connection.Close()
-	context.AfterFunc(ctx, func() { connection.Close() })
-	e.mutex.Lock()
-	e.connection = connection
-	e.mutex.Unlock()
-	connection.Write(e.encodeOpen())
-	isEstablished, isHardReset, hasForwardingBit := false, false, false
-	for reader := bufio.NewReaderSize(connection, 1<<16); ; {
-		messageType, body, err := wire.ReadMessage(reader)
-		if err != nil {
-			break
-		}
-		e.mutex.Lock()
-		switch messageType {
-		case wire.MessageOpen:
-			hasForwardingBit = wire.ParseOpen(body).HasForwardingBit
-			go func() {
-				for ; ctx.Err() == nil; time.Sleep(10 * time.Second) {
-					e.sendMutex.Lock()
-					connection.Write(wire.EncodeMessage(wire.MessageKeepalive, nil))
-					e.sendMutex.Unlock()
-					if !e.markConfirmed(connection) {
-						go e.sendTable(connection, time.Duration(e.tableDelay.Load()))
-					}
-				}
-			}()
-		case wire.MessageKeepalive:
-			if !isEstablished {
-				if e.sessionCount++; !hasForwardingBit {
-					e.sweepFamilies(wire.AFIIPv4, wire.AFIIPv6)
-				}
+	e.RunSession(ctx, bgp.Session{
+		Connection: connection, Reader: bufio.NewReaderSize(connection, 1<<16),
+		Open: wire.OpenOptions{AS: e.as, RouterID: e.port.ipv4, HoldTime: 90 * time.Second, RestartTime: 300 * time.Second},
+		OnMessage: func(messageType byte, body []byte) {
+			if messageType == wire.MessageNotification && wire.IsHardReset(body) {
+				e.SweepStaleRoutes("Hard Reset") // also before the session is established
 			}
-			isEstablished = true
-		case wire.MessageUpdate:
-			update := wire.ParseUpdate(body)
-			if update.EndOfRIBFamily != 0 {
-				e.endOfRIBTime = time.Now()
-				e.sweepFamilies(update.EndOfRIBFamily)
+		},
+		OnOpen: func(ctx context.Context, _ wire.OpenMessage) {
+			go bgp.SendKeepalives(ctx, connection, 10*time.Second)
+			go e.sendTable(connection, time.Duration(e.tableDelay.Load()))
+		},
+		OnEstablished: func(context.Context) {
+			if !e.EstablishedOpen.HasForwardingBit {
+				e.SweepStaleRoutes("OPEN without the F bit")
 			}
-			for _, prefix := range update.Withdrawn {
-				e.storeRoute(prefix, "")
-			}
-			if len(update.Announced) > 0 {
-				path, _ := wire.ParseASPath(4, update.Attributes[wire.AttributeASPath].Value)
-				route := formatPath(path) + "|"
-				if value := update.Attributes[wire.AttributeCommunities].Value; len(value) >= 4 {
-					route += fmt.Sprint("1:", wire.NetworkOrder.Uint16(value[2:]))
-				}
-				for _, prefix := range update.Announced {
-					e.storeRoute(prefix, route)
-				}
-			}
-		case wire.MessageNotification:
-			isHardReset = body[0] == 6 && body[1] == 9
-		case wire.MessageRouteRefresh:
-			go e.sendTable(connection, 0)
-		}
-		e.mutex.Unlock()
-	}
-	confirmedConnections.Delete(connection)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if isEstablished {
-		for prefix := range e.received {
-			e.stalePrefixes[prefix] = true
-		}
-	}
-	if isHardReset {
-		e.sweepFamilies(wire.AFIIPv4, wire.AFIIPv6)
-	}
-}
-
-// confirmedConnections holds the connections on which an edge has sent a KEEPALIVE.
-var confirmedConnections sync.Map
-
-func (e *edge) markConfirmed(connection net.Conn) (wasConfirmed bool) {
-	_, wasConfirmed = confirmedConnections.LoadOrStore(connection, true)
-	return wasConfirmed
+		},
+		OnAnnouncement: e.storeRoutes,
+		OnRouteRefresh: func(uint16) { go e.sendTable(connection, 0) },
+	})
 }
 
 // describeEvents returns "" if no stable prefix has changed at any edge since the last call.

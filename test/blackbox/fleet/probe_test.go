@@ -30,18 +30,11 @@ type prober struct {
 
 // encodeProbe returns a GRE packet whose last 8 bytes are flowIndex and sequence.
 func encodeProbe(f *flow, flowIndex, sequence uint32) []byte {
-	payload := wire.NetworkOrder.AppendUint32(wire.NetworkOrder.AppendUint32(nil, flowIndex), sequence)
+	source := f.ingress.port.ipv4
 	if f.destination.Is6() {
-		return slices.Concat([]byte{0, 0, 0x86, 0xdd, 0x60, 0, 0, 0, 0, 8, 253, 64}, f.ingress.port.ipv6.AsSlice(), f.destination.AsSlice(), payload)
+		source = f.ingress.port.ipv6
 	}
-	header := slices.Concat([]byte{0x45, 0, 0, 28, 0, 0, 0, 0, 64, 253, 0, 0}, f.ingress.port.ipv4.AsSlice(), f.destination.AsSlice())
-	var sum uint32
-	for word := range slices.Chunk(header, 2) {
-		sum += uint32(wire.NetworkOrder.Uint16(word))
-	}
-	sum = sum&0xffff + sum>>16
-	wire.NetworkOrder.PutUint16(header[10:], ^uint16(sum+sum>>16))
-	return slices.Concat([]byte{0, 0, 8, 0}, header, payload)
+	return wire.EncodeProbe(source, f.destination, flowIndex, sequence)
 }
 
 // startProbes sends one probe of each flow every probeInterval until the test ends.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"nsfr/test/blackbox/wire"
 )
 
 const (
@@ -107,7 +109,7 @@ func (p *bfdPeer) failSession(cause string) {
 func (p *bfdPeer) sendPacket(flags byte) {
 	packet := []byte{1 << 5, p.state<<6 | flags | 0x08, 8 + p.speaker.extraBFDMultiplier, 24}
 	for _, field := range []uint32{1, p.remoteDiscriminator, 50000, 50000, 0} {
-		packet = networkOrder.AppendUint32(packet, field)
+		packet = wire.NetworkOrder.AppendUint32(packet, field)
 	}
 	p.socket.WriteToUDPAddrPort(packet, netip.AddrPortFrom(p.speaker.routerHost, bfdPort))
 	p.lastTransmitTime = time.Now()
@@ -117,9 +119,9 @@ func (p *bfdPeer) handlePacket(packet []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	remoteState := packet[1] >> 6
-	p.lastReceiveTime, p.remoteDiscriminator = time.Now(), networkOrder.Uint32(packet[4:])
+	p.lastReceiveTime, p.remoteDiscriminator = time.Now(), wire.NetworkOrder.Uint32(packet[4:])
 	// A remote transmit interval above 50 ms lengthens the detection time.
-	p.silentTickCount = -3 * (int(networkOrder.Uint32(packet[12:])) - 50000) / 20000
+	p.silentTickCount = -3 * (int(wire.NetworkOrder.Uint32(packet[12:])) - 50000) / 20000
 	switch {
 	case remoteState == bfdAdminDown:
 		p.state, p.isFailed = bfdDown, false

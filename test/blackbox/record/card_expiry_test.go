@@ -63,10 +63,10 @@ func runExpiredNeighbor(t *testing.T, outageDuration time.Duration) {
 	if status, err := getValue[neighborStatus](r, r.findActive(), "/v1/bgp/neighbors/"+expired.peerIPv4.String()); err != nil || status.State == "Restarting" {
 		t.Errorf("the neighbor has the state %q (%v) after its deadline, expected a session that is down", status.State, err)
 	}
-	receiver.mutex.Lock()
-	defer receiver.mutex.Unlock()
-	if receiver.isMarkerReceived != [2]bool{true, true} {
-		t.Errorf("the receiver has the End-of-RIB markers %v, expected both", receiver.isMarkerReceived)
+	receiver.Mutex.Lock()
+	defer receiver.Mutex.Unlock()
+	if receiver.HasEndOfRIB != [2]bool{true, true} {
+		t.Errorf("the receiver has the End-of-RIB markers %v, expected both", receiver.HasEndOfRIB)
 	}
 }
 

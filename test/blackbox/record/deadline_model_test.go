@@ -54,9 +54,9 @@ func TestRandomDeadlines(t *testing.T) {
 			var lastConnection net.Conn
 			var resume func()
 			for nextTime := time.Now(); time.Now().Before(deadline); time.Sleep(15 * time.Millisecond) {
-				s.mutex.Lock()
-				connection, isUp := s.connection, s.isEstablished && resume == nil
-				s.mutex.Unlock()
+				s.Mutex.Lock()
+				connection, isUp := s.Connection, s.IsEstablished && resume == nil
+				s.Mutex.Unlock()
 				now, failures := time.Now(), map[string][]int{}
 				for offset := range prefixCount {
 					if staleTimes[offset].IsZero() && (!isUp || lastConnection != nil && connection != lastConnection) {

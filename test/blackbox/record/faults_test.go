@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // The effects that a fault may legitimately have on a speaker.
@@ -327,15 +329,15 @@ var neighborFaults = map[string]func(i injection){
 	"reboot-neighbor": func(i injection) {
 		s := i.chooseSpeaker(effectReset)
 		resume := s.goOffline(true)
-		s.mutex.Lock()
+		s.Mutex.Lock()
 		s.lacksForwarding = true
-		s.mutex.Unlock()
+		s.Mutex.Unlock()
 		i.sustainFault(i.chooseOutage(), resume, "reboot speaker %d", s.index)
 	},
 	"cease": func(i injection) {
 		s, subcode := i.chooseSpeaker(effectReset), []byte{4, 9}[i.random.IntN(2)]
 		i.describe("speaker %d sends Cease %d", s.index, subcode)
-		s.sendMessage(encodeMessage(messageNotification, []byte{6, subcode}))
+		s.sendMessage(wire.EncodeMessage(wire.MessageNotification, []byte{6, subcode}))
 		s.closeSession(false, subcode == 9 || s.noNotificationBit)
 	},
 	"stop-reading": func(i injection) {
@@ -346,20 +348,20 @@ var neighborFaults = map[string]func(i injection){
 	"slow-reader": func(i injection) {
 		s := i.chooseSpeaker(0)
 		s.readBytesPerSecond.Store(60000)
-		s.sendMessage(encodeMessage(messageRouteRefresh, []byte{0, byte(1 + i.random.IntN(2)), 0, 1}))
+		s.sendMessage(wire.EncodeRouteRefresh(getAFI(i.random.IntN(2))))
 		i.sustainFault(i.chooseOutage(), func() { s.readBytesPerSecond.Store(0) }, "speaker %d requests a refresh and reads slowly", s.index)
 	},
 	"discard-and-refresh": func(i injection) {
 		s, family := i.chooseSpeaker(effectReceiver), i.random.IntN(2)
 		i.describe("speaker %d discards family %d and requests a refresh", s.index, family)
-		s.mutex.Lock()
-		for prefixIndex := range s.received {
+		s.Mutex.Lock()
+		for prefixIndex := range s.received.Routes {
 			if getFamily(prefixIndex) == family {
-				s.received[prefixIndex] = receivedRoute{}
+				s.received.SetRoute(prefixIndex, receivedRoute{})
 			}
 		}
-		s.mutex.Unlock()
-		s.sendMessage(encodeMessage(messageRouteRefresh, []byte{0, byte(1 + family), 0, 1}))
+		s.Mutex.Unlock()
+		s.sendMessage(wire.EncodeRouteRefresh(getAFI(family)))
 	},
 	"slow-sender": func(i injection) {
 		s := i.chooseSpeaker(0)

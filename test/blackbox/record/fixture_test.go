@@ -71,9 +71,9 @@ func (r *router) countFIBEntries(card int, source *speaker) int {
 }
 
 func (s *speaker) hasRoute(prefixIndex int) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.received[prefixIndex].isPresent
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	return s.received.Routes[prefixIndex].isPresent
 }
 
 // measureDelay returns the time until condition holds, at most timeout.

@@ -5,6 +5,8 @@ package record
 import (
 	"testing"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // A Hard Reset that arrives while no processor reads deletes the neighbor's routes.
@@ -35,7 +37,7 @@ func runHardReset(t *testing.T, isNonstop bool, injectFault func(*router)) {
 		t.Fatalf("the connection closed before the Hard Reset: %v", disconnects)
 	}
 	best.offlineCount.Add(1)
-	best.sendMessage(encodeMessage(messageNotification, []byte{6, 9, 6, 2}))
+	best.sendMessage(wire.EncodeMessage(wire.MessageNotification, []byte{6, 9, 6, 2}))
 	best.closeSession(false, true)
 	delay := measureDelay(20*time.Second, func() bool { return r.countFIBEntries(2, best)+receiver.countRoutesFrom(best.index) == 0 })
 	if t.Logf("delay: %v", delay); delay > 10*time.Second {

@@ -117,11 +117,11 @@ func runDeadlineWithoutTables(t *testing.T, timeBeforeDeadline time.Duration) {
 
 // listSentPrefixes reports for each prefix whether the current connection has been given its route.
 func (s *speaker) listSentPrefixes() []bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
 	isSent := make([]bool, len(s.dirtyPrefixes))
 	for prefixIndex, isDirty := range s.dirtyPrefixes {
-		isSent[prefixIndex] = s.isEstablished && !isDirty
+		isSent[prefixIndex] = s.IsEstablished && !isDirty
 	}
 	return isSent
 }

@@ -141,7 +141,7 @@ func (r *router) rankPaths(current settings) [][]path {
 	}
 	paths := make([][]path, len(r.plans))
 	for _, s := range r.speakers {
-		s.mutex.Lock()
+		s.Mutex.Lock()
 		for prefixIndex, announced := range s.iterateRoutes {
 			if s.offlineCount.Load() == 0 && (current.Neighbors[s.index].Import != importFiltered || prefixIndex >= filteredPrefixCount) {
 				candidates := append(paths[prefixIndex], path{announced, s})
@@ -149,7 +149,7 @@ func (r *router) rankPaths(current settings) [][]path {
 				paths[prefixIndex] = candidates[:min(len(candidates), 2)]
 			}
 		}
-		s.mutex.Unlock()
+		s.Mutex.Unlock()
 	}
 	return paths
 }
@@ -220,12 +220,15 @@ func (r *router) compareAdvertisements(current settings, paths [][]path, report 
 			continue
 		}
 		var receivedCounts, sentCounts [2]int
-		s.mutex.Lock()
-		received, isMarkerReceived := slices.Clone(s.received), s.isMarkerReceived
+		s.Mutex.Lock()
+		received, isMarkerReceived := make([]receivedRoute, len(s.table)), s.HasEndOfRIB
+		for prefixIndex := range received {
+			received[prefixIndex] = s.getReceivedRoute(prefixIndex)
+		}
 		for prefixIndex := range s.iterateRoutes {
 			sentCounts[getFamily(prefixIndex)]++
 		}
-		s.mutex.Unlock()
+		s.Mutex.Unlock()
 		if isMarkerReceived != [2]bool{true, true} && !s.noGracefulRestart {
 			report("missing-end-of-rib", "speaker %d has the markers %v", s.index, isMarkerReceived)
 		}
@@ -330,9 +333,9 @@ func (r *router) checkConvergence() (isConverged bool) {
 // countActivity returns the number of UPDATEs at all speakers and of FIB changes on all cards.
 func (r *router) countActivity() (counts [2]int) {
 	for _, s := range r.speakers {
-		s.mutex.Lock()
-		counts[0] += s.updateCount
-		s.mutex.Unlock()
+		s.Mutex.Lock()
+		counts[0] += s.UpdateCount
+		s.Mutex.Unlock()
 	}
 	for card := range cardCount {
 		status, _ := getValue[cardStatus](r, 2+card, "/v1/card")
@@ -351,18 +354,18 @@ type routeDump struct {
 // checkRouteDumps compares the API's Adj-RIB-In and Adj-RIB-Out of the speaker with the record.
 func (r *router) checkRouteDumps(s *speaker) {
 	expected := map[string]map[int]string{"neighbor": {}, "advertised_to": {}}
-	s.mutex.Lock()
+	s.Mutex.Lock()
 	for prefixIndex, announced := range s.iterateRoutes {
 		expected["neighbor"][prefixIndex] = fmt.Sprintf("[64496:%d:%d]", s.index, announced.version)
 	}
-	for prefixIndex, received := range s.received {
+	for prefixIndex, received := range s.received.Routes {
 		if received.isPresent && received.source == localSource {
 			expected["advertised_to"][prefixIndex] = "[]"
 		} else if received.isPresent {
 			expected["advertised_to"][prefixIndex] = fmt.Sprintf("[64496:%d:%d]", received.source, received.version)
 		}
 	}
-	s.mutex.Unlock()
+	s.Mutex.Unlock()
 	for parameter, identities := range expected {
 		dump, err := getValues[routeDump](r, r.findActive(), "/v1/routes?"+parameter+"="+s.peerIPv4.String(), time.Minute)
 		if len(dump) != len(identities) {

@@ -4,9 +4,10 @@ package record
 
 import (
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 const (
@@ -28,21 +29,6 @@ type prober struct {
 	checkedCount int
 }
 
-func encodeProbe(source, destination netip.Addr, flowIndex, sequence int) []byte {
-	payload := networkOrder.AppendUint32(networkOrder.AppendUint32(nil, uint32(flowIndex)), uint32(sequence))
-	if destination.Is6() {
-		return slices.Concat([]byte{0, 0, 0x86, 0xdd, 0x60, 0, 0, 0, 0, 8, 253, 64}, source.AsSlice(), destination.AsSlice(), payload)
-	}
-	header := slices.Concat([]byte{0x45, 0, 0, 28, 0, 0, 0, 0, 64, 253, 0, 0}, source.AsSlice(), destination.AsSlice())
-	var sum uint32
-	for word := range slices.Chunk(header, 2) {
-		sum += uint32(networkOrder.Uint16(word))
-	}
-	sum = sum&0xffff + sum>>16
-	networkOrder.PutUint16(header[10:], ^uint16(sum+sum>>16))
-	return slices.Concat([]byte{0, 0, 0x08, 0x00}, header, payload)
-}
-
 // startProbes sends one GRE-in-UDP packet for each flow every probeInterval.
 func (r *router) startProbes(flows []*flow) {
 	p := &r.prober
@@ -59,7 +45,7 @@ func (r *router) startProbes(flows []*flow) {
 					r.reportViolation("ttl", "a probe arrived with TTL %d, expected 63", ttl)
 				}
 				p.mutex.Lock()
-				flows[networkOrder.Uint32(packet[size-8:])].egresses[networkOrder.Uint32(packet[size-4:])] = uint8(s.index)
+				flows[wire.NetworkOrder.Uint32(packet[size-8:])].egresses[wire.NetworkOrder.Uint32(packet[size-4:])] = uint8(s.index)
 				p.mutex.Unlock()
 			}
 		}()
@@ -74,7 +60,7 @@ func (r *router) startProbes(flows []*flow) {
 			p.mutex.Unlock()
 			for flowIndex, f := range flows {
 				source := [2]netip.Addr{f.ingress.peerIPv4, f.ingress.peerIPv6}[getFamily(f.prefixIndex)]
-				probe := encodeProbe(source, getPrefix(f.prefixIndex).Addr().Next(), flowIndex, sequence)
+				probe := wire.EncodeProbe(source, getPrefix(f.prefixIndex).Addr().Next(), uint32(flowIndex), uint32(sequence))
 				f.ingress.packetSocket.WriteToUDPAddrPort(probe, netip.AddrPortFrom(f.ingress.routerHost, packetPort))
 			}
 			time.Sleep(probeInterval)

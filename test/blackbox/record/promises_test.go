@@ -59,22 +59,22 @@ func TestTimeLimits(t *testing.T) {
 			time.Sleep(100 * time.Microsecond)
 		}
 		if _, err := getValue[fibEntry](r, 2+receiver.card, "/v1/fib/"+getPrefix(prefixIndex).Addr().String()); err != nil {
-			t.Errorf("NSR-5: %v", err)
+			t.Errorf("the receiver's card has no FIB entry for the advertised prefix %v: %v", getPrefix(prefixIndex), err)
 		}
 	}
 
 	slot := r.findActive()
 	r.pauseMember(slot)
-	r.assertDelay("NSR-8: takeover after SIGSTOP", 0, 1500*time.Millisecond, func() bool {
+	r.assertDelay("takeover after SIGSTOP", 0, 1500*time.Millisecond, func() bool {
 		status, _ := getValue[redundancyStatus](r, 1-slot, "/v1/role")
 		return status.Role == "active"
 	})
-	r.assertDelay("OPS-6: replacement of a stopped processor", 20*time.Second, 36*time.Second, r.isReady)
+	r.assertDelay("replacement of a stopped processor", 20*time.Second, 36*time.Second, r.isReady)
 	settle()
 
 	slot = r.findActive()
 	heal := r.cutFabric(slot, 6, 7, 8, 9)
-	r.assertDelay("NSR-9: resignation with half of the cards", 0, 4*time.Second, func() bool { return r.findActive() == 1-slot })
+	r.assertDelay("resignation with half of the cards", 0, 4*time.Second, func() bool { return r.findActive() == 1-slot })
 	heal()
 	settle()
 
@@ -85,7 +85,7 @@ func TestTimeLimits(t *testing.T) {
 		deadline := time.Now().Add(4 * time.Second)
 		time.Sleep(time.Second)
 		injectFault()
-		r.assertDeadline("CFG-4: rollback", deadline, time.Second, func() bool { return receiver.hasRoute(0) })
+		r.assertDeadline("rollback of the unconfirmed commit", deadline, time.Second, func() bool { return receiver.hasRoute(0) })
 		settle()
 	}
 
@@ -94,7 +94,8 @@ func TestTimeLimits(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		r.killActive()
 	}
-	r.assertDeadline("GR-2, P2: withdrawal after three crashes of the helper", deadline, 2*time.Second, func() bool { return receiver.countRoutesFrom(best.index) == 0 })
+	r.assertDeadline("withdrawal at the deadline after three crashes of the helper", deadline, 2*time.Second,
+		func() bool { return receiver.countRoutesFrom(best.index) == 0 })
 	resume()
 	settle()
 
@@ -103,7 +104,8 @@ func TestTimeLimits(t *testing.T) {
 		slot = r.findActive()
 		time.Sleep(r.gracePeriod + offset)
 		heal = r.pauseMember(slot)
-		r.assertDeadline("GR-4: withdrawal by a stopped helper", deadline, 2*time.Second, func() bool { return receiver.countRoutesFrom(best.index) == 0 })
+		r.assertDeadline("withdrawal at the deadline by a stopped helper", deadline, 2*time.Second,
+			func() bool { return receiver.countRoutesFrom(best.index) == 0 })
 		heal()
 		resume()
 		settle()
@@ -112,16 +114,17 @@ func TestTimeLimits(t *testing.T) {
 	release, deadline := r.killBothProcessors(), time.Now().Add(r.gracePeriod)
 	for _, arguments := range [][]string{{"show", "fib"}, {"show", "bfd"}, {"show", "cards"}} {
 		if output, err := r.runCommand(arguments...); err != nil {
-			t.Errorf("API-6: %v: %s", arguments, output)
+			t.Errorf("the command %v failed without a processor: %s", arguments, output)
 		}
 	}
-	r.assertDeadline("GR-1: expiry without a processor", deadline, 300*time.Millisecond, func() bool { return r.countFIBEntries(5, best) == 0 })
+	r.assertDeadline("expiry at the deadline without a processor", deadline, 300*time.Millisecond,
+		func() bool { return r.countFIBEntries(5, best) == 0 })
 	release()
 	settle()
 
 	heal = r.cutFabric(2+best.card, 2+receiver.card)
 	time.Sleep(4 * time.Second)
-	assertOutage("CARD-4: cut between two cards", time.Second)
+	assertOutage("cut between two cards", time.Second)
 	heal()
 	time.Sleep(3 * time.Second)
 	settle()
@@ -129,7 +132,7 @@ func TestTimeLimits(t *testing.T) {
 	release = r.killBothProcessors()
 	r.signalMember(2+best.card, syscall.SIGKILL)
 	time.Sleep(3 * time.Second)
-	assertOutage("CARD-1: card failure without a processor", 200*time.Millisecond)
+	assertOutage("card failure without a processor", 200*time.Millisecond)
 	release()
 	settle()
 
@@ -137,10 +140,11 @@ func TestTimeLimits(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		heal = r.cutAddresses(best.speakerHost.String())
 		time.Sleep(time.Second)
-		assertOutage("CARD-7: link failure", 500*time.Millisecond)
+		assertOutage("link failure that BFD detects", 500*time.Millisecond)
 		if heal(); failureIndex == 1 {
 			r.killActive()
-			r.assertDelay("CARD-9: hold-down through a takeover", 7900*time.Millisecond, 13*time.Second, func() bool { return receiver.hasRoute(999) })
+			r.assertDelay("hold-down of the port through a takeover", 7900*time.Millisecond, 13*time.Second,
+				func() bool { return receiver.hasRoute(999) })
 		}
 		settle()
 	}
@@ -177,11 +181,11 @@ func TestFullScale(t *testing.T) {
 		resume()
 		time.Sleep(time.Second)
 		r.changesPerSecond.Store(0)
-		r.assertDelay("F2: the last End-of-RIB", 0, 119*time.Second, func() bool {
+		r.assertDelay("the last End-of-RIB after the takeover", 0, 119*time.Second, func() bool {
 			return !slices.ContainsFunc(r.speakers, func(s *speaker) bool {
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				return !s.isEstablished || s.isMarkerReceived != [2]bool{true, true}
+				s.Mutex.Lock()
+				defer s.Mutex.Unlock()
+				return !s.IsEstablished || s.HasEndOfRIB != [2]bool{true, true}
 			})
 		})
 		r.checkConvergence()

@@ -41,9 +41,9 @@ func runReplacedBackup(t *testing.T, isLagging bool) {
 	setRoutes(best, route{})
 	time.Sleep(2 * time.Second)
 	routeCount := receiver.countRoutesFrom(restarting.index)
-	receiver.mutex.Lock()
-	defer receiver.mutex.Unlock()
-	if first := receiver.received[0]; routeCount > 0 && first.version != newVersion {
+	receiver.Mutex.Lock()
+	defer receiver.Mutex.Unlock()
+	if first := receiver.received.Routes[0]; routeCount > 0 && first.version != newVersion {
 		t.Errorf("%d paths of the restarting neighbor are advertised, the first as %+v, expected version %d or none", routeCount, first, newVersion)
 	}
 }

@@ -119,11 +119,12 @@ func newRouter(t *testing.T, isNonstop bool, gracePeriod time.Duration, prefixCo
 func (r *router) addSpeaker(options speakerOptions) *speaker {
 	index := len(r.speakers)
 	s := &speaker{
-		speakerOptions: options, router: r, index: index, as: uint32(65000 + index), table: make([]route, len(r.plans)), received: make([]receivedRoute, len(r.plans)),
+		speakerOptions: options, router: r, index: index, as: uint32(65000 + index),
 		routerHost: netip.AddrFrom4([4]byte{127, 1, byte(index), 1}), speakerHost: netip.AddrFrom4([4]byte{127, 1, byte(index), 2}),
 		localIPv4: netip.AddrFrom4([4]byte{192, 168, byte(index), 1}), peerIPv4: netip.AddrFrom4([4]byte{192, 168, byte(index), 2}),
 		localIPv6: netip.MustParseAddr(fmt.Sprintf("2001:db8:ffff:%d::1", index)), peerIPv6: netip.MustParseAddr(fmt.Sprintf("2001:db8:ffff:%d::2", index)),
 	}
+	s.createTables(len(r.plans))
 	if s.isInternal {
 		s.as = routerAS
 	}

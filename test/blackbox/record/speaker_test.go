@@ -12,6 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"nsfr/test/blackbox/bgp"
+	"nsfr/test/blackbox/wire"
 )
 
 // route is what a speaker announces for one prefix. A pathLength of 0 means no route.
@@ -20,7 +23,7 @@ type route struct {
 	pathLength uint8
 }
 
-// receivedRoute is what the router advertises for one prefix.
+// receivedRoute is what the router advertises for one prefix. Only getReceivedRoute sets isStale.
 type receivedRoute struct {
 	version                       uint32
 	source, pathLength, exportTag uint8
@@ -56,7 +59,7 @@ type speakerOptions struct {
 	extraBFDMultiplier                   byte
 }
 
-// speaker is a BGP neighbor and a graceful restart helper (RFC 4724, RFC 8538) with all timers.
+// speaker is a neighbor with a hold timer and a stale timer, which records what it receives.
 type speaker struct {
 	speakerOptions
 	router                                   *router
@@ -74,24 +77,34 @@ type speaker struct {
 	readBytesPerSecond atomic.Int64
 	prefixesPerSecond  atomic.Int64
 
-	mutex                           sync.Mutex
-	connection                      net.Conn
-	isEstablished                   bool
-	hasRestartBit, lacksForwarding  bool
-	deletesRoutesOnClose            bool
-	table                           []route
-	dirtyPrefixes                   []bool
-	dirtyQueue                      []int
-	isWriting, isMarkerSent         bool
-	isMarkerReceived                [2]bool
-	received                        []receivedRoute
-	highestVersions                 [][maxSourceCount]uint32
-	staleDeadline                   time.Time
-	lastOpen                        openMessage
-	establishedTime, lastMarkerTime time.Time
-	updateCount                     int
-	routeEvents                     []routeEvent
-	disconnects                     []disconnectEvent
+	bgp.Speaker                    // Its Mutex also guards the following fields.
+	hasRestartBit, lacksForwarding bool
+	deletesRoutesOnClose           bool
+	table                          []route
+	dirtyPrefixes                  []bool
+	dirtyQueue                     []int
+	isWriting, isMarkerSent        bool
+	received                       *bgp.IndexedTable[receivedRoute]
+	highestVersions                [][maxSourceCount]uint32
+	staleDeadline                  time.Time
+	routeEvents                    []routeEvent
+	disconnects                    []disconnectEvent
+}
+
+func (s *speaker) createTables(prefixCount int) {
+	numbering := bgp.Numbering{
+		Count: prefixCount, GetIndex: getReceivedPrefixIndex,
+		GetFamily: func(prefixIndex int) uint16 { return getAFI(getFamily(prefixIndex)) },
+	}
+	s.table, s.received = make([]route, prefixCount), bgp.NewIndexedTable[receivedRoute](numbering, s.recordDeletion)
+	s.AdjRIBIn = s.received
+}
+
+// getReceivedRoute needs the Mutex.
+func (s *speaker) getReceivedRoute(prefixIndex int) receivedRoute {
+	received := s.received.Routes[prefixIndex]
+	received.isStale = s.received.IsStale[prefixIndex]
+	return received
 }
 
 func (s *speaker) getASSize() int {
@@ -103,53 +116,44 @@ func (s *speaker) getASSize() int {
 
 // setRoute changes the speaker's route, and queues the UPDATE if the session is established.
 func (s *speaker) setRoute(prefixIndex int, next route) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
 	s.table[prefixIndex] = next
 	s.router.tracePrefix(prefixIndex, traceEntry{time.Now(), s.index, "sets", receivedRoute{version: next.version, source: uint8(s.index), pathLength: next.pathLength, isPresent: next.pathLength > 0}})
 	s.queuePrefix(prefixIndex)
 }
 
 func (s *speaker) queuePrefix(prefixIndex int) {
-	if s.isEstablished && !s.dirtyPrefixes[prefixIndex] {
+	if s.IsEstablished && !s.dirtyPrefixes[prefixIndex] {
 		s.dirtyPrefixes[prefixIndex], s.dirtyQueue = true, append(s.dirtyQueue, prefixIndex)
 	}
 }
 
 // closeSession closes the connection without a NOTIFICATION. With isRestart, the next OPEN has the R bit.
 func (s *speaker) closeSession(isRestart, deletesRoutes bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
 	s.hasRestartBit = s.hasRestartBit || isRestart
 	if deletesRoutes {
-		s.deletesRoutesOnClose = s.isEstablished
-		s.sweepStale("local reset", familyIPv4, familyIPv6)
+		s.deletesRoutesOnClose = s.IsEstablished
+		s.SweepStaleRoutes("local reset")
 	}
-	if s.connection != nil {
-		s.connection.Close()
-	}
+	s.CloseConnection()
 }
 
-func (s *speaker) sendMessage(message []byte) {
-	s.mutex.Lock()
-	connection, isEstablished := s.connection, s.isEstablished
-	s.mutex.Unlock()
-	if isEstablished {
-		connection.Write(message)
-	}
-}
+func (s *speaker) sendMessage(message []byte) { s.SendMessage(message) }
 
 func (s *speaker) isOnline() bool {
 	return s.offlineCount.Load() == 0 && (s.bfd == nil || !s.bfd.hasFailed())
 }
 
 func (s *speaker) runConnections(ctx context.Context) {
+	endpoint := bgp.Endpoint{SpeakerHost: s.speakerHost, RouterHost: s.routerHost, PortNumber: bgpPort}
 	if s.isListener {
-		listener, err := net.Listen("tcp4", netip.AddrPortFrom(s.speakerHost, bgpPort).String())
+		listener, err := endpoint.Listen(ctx)
 		if err != nil {
 			panic(err)
 		}
-		context.AfterFunc(ctx, func() { listener.Close() })
 		var session sync.WaitGroup
 		for {
 			connection, err := listener.Accept()
@@ -166,49 +170,35 @@ func (s *speaker) runConnections(ctx context.Context) {
 			session.Go(func() { s.runSession(ctx, connection) })
 		}
 	}
-	dialer := net.Dialer{Timeout: 500 * time.Millisecond, LocalAddr: &net.TCPAddr{IP: s.speakerHost.AsSlice()}}
-	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+	bgp.RunConnectLoop(ctx, func() {
 		if !s.isOnline() {
-			continue
+			return
 		}
-		if connection, err := dialer.DialContext(ctx, "tcp4", netip.AddrPortFrom(s.routerHost, bgpPort).String()); err == nil {
+		if connection, err := endpoint.Dial(ctx); err == nil {
 			s.setConnection(connection)
 			s.runSession(ctx, connection)
 		}
-	}
+	})
 }
 
 func (s *speaker) setConnection(connection net.Conn) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
 	connection.(*net.TCPConn).SetReadBuffer(128 << 10)
-	if s.connection = connection; s.offlineCount.Load() > 0 {
+	if s.Connection = connection; s.offlineCount.Load() > 0 {
 		connection.Close()
 	}
 }
 
-func (s *speaker) encodeOpen() []byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	capabilities := []byte{1, 4, 0, 1, 0, 1, 1, 4, 0, 2, 0, 1, 2, 0}
-	if !s.noFourByteAS {
-		capabilities = networkOrder.AppendUint32(append(capabilities, 65, 4), s.as)
+func (s *speaker) buildOpen() wire.OpenOptions {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	return wire.OpenOptions{
+		AS: s.as, RouterID: s.peerIPv4,
+		HoldTime: time.Duration(s.holdSeconds) * time.Second, RestartTime: time.Duration(s.restartSeconds) * time.Second,
+		NoFourByteAS: s.noFourByteAS, NoGracefulRestart: s.noGracefulRestart, NoNotificationBit: s.noNotificationBit,
+		HasRestartBit: s.hasRestartBit, NoForwardingBit: s.lacksForwarding,
 	}
-	if !s.noGracefulRestart {
-		flags, familyFlags := uint16(s.restartSeconds), byte(0x80)
-		if !s.noNotificationBit {
-			flags |= 0x4000
-		}
-		if s.hasRestartBit {
-			flags |= 0x8000
-		}
-		if s.lacksForwarding {
-			familyFlags = 0
-		}
-		capabilities = append(networkOrder.AppendUint16(append(capabilities, 64, 10), flags), 0, 1, 1, familyFlags, 0, 2, 1, familyFlags)
-	}
-	body := networkOrder.AppendUint16(networkOrder.AppendUint16([]byte{4}, uint16(s.as)), uint16(s.holdSeconds))
-	return encodeMessage(messageOpen, slices.Concat(body, s.peerIPv4.AsSlice(), []byte{byte(len(capabilities) + 2), 2, byte(len(capabilities))}, capabilities))
 }
 
 // sessionReader applies the speaker's read pause, read rate and hold timer.
@@ -236,41 +226,18 @@ func (r sessionReader) Read(buffer []byte) (int, error) {
 func (s *speaker) runSession(ctx context.Context, connection net.Conn) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { connection.Close() })
-	connection.Write(s.encodeOpen())
-	reader, retainsRoutes, cause := bufio.NewReaderSize(sessionReader{s, connection}, 64<<10), !s.noGracefulRestart, ""
-	var open openMessage
-	for cause == "" {
-		messageType, body, err := readMessage(reader)
-		if err != nil {
-			cause = err.Error()
-			break
-		}
-		s.mutex.Lock()
-		switch messageType {
-		case messageOpen:
-			open = parseOpen(body)
-			connection.Write(encodeMessage(messageKeepalive, nil))
-		case messageUpdate:
-			s.applyUpdate(parseUpdate(body, s.getASSize()))
-		case messageNotification:
-			cause = fmt.Sprintf("NOTIFICATION %v", body[:min(len(body), 4)])
-			retainsRoutes = retainsRoutes && !s.noNotificationBit && (body[0] != 6 || body[1] != 9)
-		case messageKeepalive:
-			if !s.isEstablished {
-				s.establishSession(open)
-				writer.Go(func() { s.runWriter(ctx, connection) })
-			}
-		case messageRouteRefresh:
-			s.queueTable(int(body[1]) - 1)
-		}
-		s.mutex.Unlock()
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.endSession(retainsRoutes && !s.deletesRoutesOnClose && s.lastOpen.hasGracefulRestart, cause)
+	s.RunSession(ctx, bgp.Session{
+		Connection: connection, Reader: bufio.NewReaderSize(sessionReader{s, connection}, 64<<10), Open: s.buildOpen(),
+		ClosesOnNotification: true,
+		OnEstablished: func(ctx context.Context) {
+			s.establishSession()
+			writer.Go(func() { s.runWriter(ctx, connection) })
+		},
+		OnUpdate:       s.recordEndOfRIB,
+		OnAnnouncement: s.storeRoutes,
+		OnRouteRefresh: func(afi uint16) { s.queueTable(int(afi) - wire.AFIIPv4) },
+		OnDisconnect:   s.endSession,
+	})
 }
 
 func (s *speaker) queueTable(family int) {
@@ -289,42 +256,37 @@ func (s *speaker) iterateRoutes(yield func(prefixIndex int, announced route) boo
 	}
 }
 
-func (s *speaker) establishSession(open openMessage) {
-	s.router.logEvent("speaker %d established: %+v", s.index, open)
-	s.isEstablished, s.lastOpen, s.establishedTime = true, open, time.Now()
-	s.dirtyPrefixes, s.dirtyQueue, s.isMarkerSent, s.isMarkerReceived = make([]bool, len(s.received)), nil, false, [2]bool{}
-	for family := range 2 {
-		if s.queueTable(family); !open.hasForwardingBit[family] {
-			s.sweepStale("OPEN without the F bit", family)
+func (s *speaker) establishSession() {
+	open := s.EstablishedOpen
+	hasForwardingBits := [2]bool{open.HasForwardingBit, open.HasIPv6ForwardingBit}
+	s.router.logEvent("speaker %d established: graceful restart %t, R bit %t, F bits %v, Restart Time %d s",
+		s.index, open.HasGracefulRestart, open.HasRestartBit, hasForwardingBits, open.RestartSeconds)
+	s.dirtyPrefixes, s.dirtyQueue, s.isMarkerSent = make([]bool, len(s.table)), nil, false
+	for family, hasForwardingBit := range hasForwardingBits {
+		s.queueTable(family)
+		if !hasForwardingBit {
+			s.received.SweepFamily(getAFI(family), "OPEN without the F bit")
 		}
 	}
 }
 
-func (s *speaker) endSession(retainsRoutes bool, cause string) {
-	if !s.isEstablished {
-		return
-	}
-	s.router.logEvent("speaker %d disconnected: %s (retains routes: %t)", s.index, cause, retainsRoutes)
-	s.isEstablished, s.deletesRoutesOnClose, s.disconnects = false, false, append(s.disconnects, disconnectEvent{time.Now(), cause})
-	if s.noNotificationBit {
-		s.sweepStale("second restart", familyIPv4, familyIPv6)
-	}
-	for prefixIndex := range s.received {
-		s.received[prefixIndex].isStale = s.received[prefixIndex].isPresent
-	}
+func (s *speaker) endSession(retainsRoutes bool, cause error) {
+	retainsRoutes = retainsRoutes && !s.deletesRoutesOnClose && s.EstablishedOpen.HasGracefulRestart
+	s.router.logEvent("speaker %d disconnected: %v (retains routes: %t)", s.index, cause, retainsRoutes)
+	s.deletesRoutesOnClose, s.disconnects = false, append(s.disconnects, disconnectEvent{time.Now(), cause.Error()})
 	if !retainsRoutes {
-		s.sweepStale("session reset", familyIPv4, familyIPv6)
+		s.SweepStaleRoutes("session reset")
 		s.staleDeadline = time.Time{}
 	} else if s.staleDeadline.IsZero() {
-		deadline := time.Now().Add(time.Duration(s.lastOpen.restartSeconds) * time.Second)
+		deadline := time.Now().Add(time.Duration(s.EstablishedOpen.RestartSeconds) * time.Second)
 		s.staleDeadline = deadline
 		time.AfterFunc(time.Until(deadline), func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
+			s.Mutex.Lock()
+			defer s.Mutex.Unlock()
 			if s.staleDeadline.Equal(deadline) {
 				s.router.logEvent("speaker %d: stale timer expired", s.index)
 				s.staleDeadline = time.Time{}
-				s.sweepStale("stale timer", familyIPv4, familyIPv6)
+				s.SweepStaleRoutes("stale timer")
 			}
 		})
 	}
@@ -334,7 +296,7 @@ func (s *speaker) runWriter(ctx context.Context, connection net.Conn) {
 	for lastWriteTime := time.Now(); ctx.Err() == nil; {
 		messages, prefixCount := s.takeMessages()
 		if len(messages) == 0 && time.Since(lastWriteTime) > time.Second {
-			messages = encodeMessage(messageKeepalive, nil)
+			messages = wire.EncodeKeepalive()
 		}
 		if len(messages) == 0 {
 			time.Sleep(10 * time.Millisecond)
@@ -351,9 +313,9 @@ func (s *speaker) runWriter(ctx context.Context, connection net.Conn) {
 
 // takeMessages encodes the head of the queue. End-of-RIB follows once the queue has been empty.
 func (s *speaker) takeMessages() (messages []byte, prefixCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isEstablished || s.sendPauseCount.Load() > 0 {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	if !s.IsEstablished || s.sendPauseCount.Load() > 0 {
 		return nil, 0
 	}
 	type groupKey struct {
@@ -378,75 +340,64 @@ func (s *speaker) takeMessages() (messages []byte, prefixCount int) {
 		}
 	}
 	if len(s.dirtyQueue) == 0 && !s.isMarkerSent && s.markerPauseCount.Load() == 0 {
-		s.isMarkerSent, s.hasRestartBit, s.lacksForwarding, s.lastMarkerTime = true, false, false, time.Now()
+		s.isMarkerSent, s.hasRestartBit, s.lacksForwarding = true, false, false
 		s.router.logEvent("speaker %d sends End-of-RIB", s.index)
-		messages = slices.Concat(messages, encodeWithdrawal(familyIPv4, nil), encodeWithdrawal(familyIPv6, nil))
+		messages = append(messages, wire.EncodeEndOfRIBs()...)
 	}
 	s.isWriting = len(messages) > 0
 	return messages, prefixCount
 }
 
-func (s *speaker) applyUpdate(update updateMessage) {
-	s.updateCount++
+func (s *speaker) recordEndOfRIB(update wire.UpdateMessage) {
+	if update.EndOfRIBFamily == 0 {
+		return
+	}
+	s.router.logEvent("speaker %d receives End-of-RIB of family %d", s.index, update.EndOfRIBFamily-wire.AFIIPv4)
+	if s.HasEndOfRIB == [2]bool{true, true} {
+		s.staleDeadline = time.Time{}
+	}
+}
+
+func (s *speaker) storeRoutes(update wire.UpdateMessage) {
 	now := time.Now()
-	if family := update.endOfRIBFamily; family >= 0 {
-		s.router.logEvent("speaker %d receives End-of-RIB of family %d", s.index, family)
-		s.isMarkerReceived[family] = true
-		if s.sweepStale("End-of-RIB", family); s.isMarkerReceived == [2]bool{true, true} {
-			s.staleDeadline = time.Time{}
-		}
+	next, nextHop := decodeRoute(update.Attributes, s.getASSize())
+	if !s.isInternal && nextHop != s.localIPv4 && nextHop != s.localIPv6 {
+		s.router.reportViolation("next-hop", "speaker %d received the next hop %v", s.index, nextHop)
 	}
-	for _, prefixIndex := range update.withdrawn {
-		s.deleteRoute(now, prefixIndex, "withdrawal")
-	}
-	if len(update.announced) > 0 && !s.isInternal && update.nextHop != s.localIPv4 && update.nextHop != s.localIPv6 {
-		s.router.reportViolation("next-hop", "speaker %d received the next hop %v", s.index, update.nextHop)
-	}
-	for _, prefixIndex := range update.announced {
-		plan, previous := &s.router.plans[prefixIndex], s.received[prefixIndex]
-		previous.isStale = false
-		if position := slices.Index(plan.sources, int(update.route.source)); position >= 0 && s.highestVersions != nil {
+	for _, prefix := range update.Announced {
+		prefixIndex := getReceivedPrefixIndex(prefix)
+		plan, previous := &s.router.plans[prefixIndex], s.received.Routes[prefixIndex]
+		if position := slices.Index(plan.sources, int(next.source)); position >= 0 && s.highestVersions != nil {
 			highest := &s.highestVersions[prefixIndex][position]
-			if update.route.version < *highest {
-				s.router.reportViolation("older-version", "speaker %d received %v for %v after version %d", s.index, update.route, getPrefix(prefixIndex), *highest)
+			if next.version < *highest {
+				s.router.reportViolation("older-version", "speaker %d received %v for %v after version %d", s.index, next, prefix, *highest)
 			}
-			if update.route.version == *highest && !previous.isPresent && plan.class == classChurning {
-				s.routeEvents = append(s.routeEvents, routeEvent{now, prefixIndex, "reappearance", previous, update.route})
+			if next.version == *highest && !previous.isPresent && plan.class == classChurning {
+				s.routeEvents = append(s.routeEvents, routeEvent{now, prefixIndex, "reappearance", previous, next})
 			}
-			*highest = max(*highest, update.route.version)
+			*highest = max(*highest, next.version)
 		}
-		if plan.class == classStable && previous.isPresent && previous != update.route {
-			s.routeEvents = append(s.routeEvents, routeEvent{now, prefixIndex, "change", previous, update.route})
+		if plan.class == classStable && previous.isPresent && previous != next {
+			s.routeEvents = append(s.routeEvents, routeEvent{now, prefixIndex, "change", previous, next})
 		}
-		s.received[prefixIndex] = update.route
-		s.router.tracePrefix(prefixIndex, traceEntry{now, s.index, "receives", update.route})
+		s.received.SetRoute(prefixIndex, next)
+		s.router.tracePrefix(prefixIndex, traceEntry{now, s.index, "receives", next})
 	}
 }
 
-func (s *speaker) deleteRoute(now time.Time, prefixIndex int, cause string) {
-	if previous := s.received[prefixIndex]; previous.isPresent {
-		if s.router.plans[prefixIndex].class <= classAnchored {
-			s.routeEvents = append(s.routeEvents, routeEvent{now, prefixIndex, cause, previous, receivedRoute{}})
-		}
-		s.received[prefixIndex] = receivedRoute{}
-		s.router.tracePrefix(prefixIndex, traceEntry{now, s.index, cause, receivedRoute{}})
-	}
-}
-
-func (s *speaker) sweepStale(cause string, families ...int) {
+func (s *speaker) recordDeletion(prefixIndex int, cause string) {
 	now := time.Now()
-	for prefixIndex := range s.received {
-		if s.received[prefixIndex].isStale && slices.Contains(families, getFamily(prefixIndex)) {
-			s.deleteRoute(now, prefixIndex, cause)
-		}
+	if s.router.plans[prefixIndex].class <= classAnchored {
+		s.routeEvents = append(s.routeEvents, routeEvent{now, prefixIndex, cause, s.getReceivedRoute(prefixIndex), receivedRoute{}})
 	}
+	s.router.tracePrefix(prefixIndex, traceEntry{now, s.index, cause, receivedRoute{}})
 }
 
 // countRoutesFrom counts the received routes, stale ones included, whose source has sourceIndex.
 func (s *speaker) countRoutesFrom(sourceIndex int) (routeCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, received := range s.received {
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	for _, received := range s.received.Routes {
 		if received.isPresent && int(received.source) == sourceIndex {
 			routeCount++
 		}
@@ -456,15 +407,15 @@ func (s *speaker) countRoutesFrom(sourceIndex int) (routeCount int) {
 
 // isIdle reports whether the session is established and the speaker has sent everything.
 func (s *speaker) isIdle() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.isEstablished && s.isMarkerSent && !s.isWriting && len(s.dirtyQueue) == 0
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
+	return s.IsEstablished && s.isMarkerSent && !s.isWriting && len(s.dirtyQueue) == 0
 }
 
 // takeEvents returns and clears the speaker's record.
 func (s *speaker) takeEvents() (routeEvents []routeEvent, disconnects []disconnectEvent) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.Mutex.Lock()
+	defer s.Mutex.Unlock()
 	routeEvents, disconnects, s.routeEvents, s.disconnects = s.routeEvents, s.disconnects, nil, nil
 	return routeEvents, disconnects
 }

@@ -102,9 +102,9 @@ func runRestartBesideStarvedCard(t *testing.T, isStarved bool) {
 	time.AfterFunc(time.Second, source.goOffline(true))
 	time.Sleep(1500 * time.Millisecond)
 	delay := measureDelay(36*time.Second, func() bool {
-		source.mutex.Lock()
-		defer source.mutex.Unlock()
-		return source.isEstablished
+		source.Mutex.Lock()
+		defer source.Mutex.Unlock()
+		return source.IsEstablished
 	})
 	if t.Logf("the reconnection took %v", delay); delay > 8*time.Second {
 		t.Errorf("the reconnection took %v, expected it within the Restart Time of 10 s", delay)

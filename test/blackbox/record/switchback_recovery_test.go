@@ -47,9 +47,9 @@ func runSwitchbackRecovery(t *testing.T, replaceActive func(*router)) {
 	changed := route{version: 1000, pathLength: 2}
 	source.setRoute(0, changed)
 	if !pollCondition(5*time.Second, func() bool {
-		receiver.mutex.Lock()
-		defer receiver.mutex.Unlock()
-		return receiver.received[0].version == changed.version
+		receiver.Mutex.Lock()
+		defer receiver.Mutex.Unlock()
+		return receiver.received.Routes[0].version == changed.version
 	}) {
 		t.Error("the receiver lacks a changed route 5 s after its source sent it")
 	}

@@ -185,7 +185,7 @@ func (c *orderChecker) watchReceiver(s *speaker) {
 			}
 		}
 		if update.EndOfRIBFamily != 0 {
-			for prefix := range s.state.stalePrefixes {
+			for prefix := range s.state.StalePrefixes {
 				if wire.GetFamily(prefix) == update.EndOfRIBFamily && c.isStable(c.indexes[prefix]) {
 					c.reportViolation("early End-of-RIB", "%v kind %d at %s", prefix, c.indexes[prefix]%kindCount, name)
 				}

@@ -39,7 +39,7 @@ func checkPolicyWithOverlappingKeys(t *testing.T, isOverlapping bool) {
 	feeds[0].setOffline(true)
 	r.runCommand("clear", "bgp", feeds[0].link.peerIPv4.String(), "hard")
 	countLostRoutes := func(state *speakerState) (count int) {
-		for _, attributes := range state.routes {
+		for _, attributes := range state.Routes {
 			if path, _ := wire.ParseASPath(4, attributes[wire.AttributeASPath].Value); path[1] == feeds[0].as {
 				count++
 			}

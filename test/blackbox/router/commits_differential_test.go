@@ -246,17 +246,17 @@ func (r *modelRouter) observeState() map[string]string {
 	for index, s := range r.speakers {
 		for _, prefix := range slices.Concat(modelPrefixes[0][:12], modelPrefixes[1][:6]) {
 			source := map[bool]netip.Addr{true: s.link.peerIPv4, false: s.link.peerIPv6}[prefix.Addr().Is4()]
-			r.sendProbe(index, encodeProbe(source, prefix.Addr().Next()))
+			r.sendProbe(index, wire.EncodeProbe(source, prefix.Addr().Next()))
 		}
 		readState(s, func(received *speakerState) bool {
-			if !received.isEstablished {
+			if !received.IsEstablished {
 				return false
 			}
 			open := received.opens[len(received.opens)-1]
 			state[fmt.Sprint("OPEN at ", index+1)] = fmt.Sprint(open.HoldSeconds, open.Families, open.Capabilities[wire.CapabilityGracefulRestart] != nil)
-			for prefix, attributes := range received.routes {
+			for prefix, attributes := range received.Routes {
 				if slices.Contains(open.Families, wire.GetFamily(prefix)) {
-					state[fmt.Sprint("advertisement to ", index+1, " ", prefix)] = fmt.Sprint(attributes, received.stalePrefixes[prefix])
+					state[fmt.Sprint("advertisement to ", index+1, " ", prefix)] = fmt.Sprint(attributes, received.StalePrefixes[prefix])
 				}
 			}
 			return true

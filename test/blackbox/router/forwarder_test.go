@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // forwarder is a speaker's end of the GRE tunnel. It runs whatever the state of the speaker's BGP and BFD.
@@ -49,5 +51,5 @@ func decrementTTL(header []byte) {
 		return
 	}
 	header[8]--
-	putIPv4Checksum(header[:20])
+	wire.PutIPv4Checksum(header[:20])
 }

@@ -29,7 +29,7 @@ func checkCrashAfterRouterOpen(t *testing.T, hasEarlierSession bool) {
 		f.waitUntilReady()
 	}
 	options, disconnectCount := f.subject.getOptions(), f.subject.countDisconnects()
-	connection, err := f.subject.dialRouter(t.Context(), options)
+	connection, err := f.subject.buildEndpoint(options).Dial(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}

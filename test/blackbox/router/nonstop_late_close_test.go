@@ -3,8 +3,6 @@
 package router
 
 import (
-	"net"
-	"net/netip"
 	"syscall"
 	"testing"
 	"time"
@@ -47,11 +45,7 @@ func runLateReplacement(t *testing.T, standbySignal syscall.Signal, isDialing bo
 }
 
 func (s *speaker) acceptOneSession() {
-	listener, err := net.Listen("tcp4", netip.AddrPortFrom(s.link.speakerHost, bgpPort).String())
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	s.t.Cleanup(func() { listener.Close() })
+	listener := s.openListener()
 	go func() {
 		if connection, err := listener.Accept(); err == nil {
 			s.runSession(s.t.Context(), connection, s.getOptions())

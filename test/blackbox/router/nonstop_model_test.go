@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -16,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"nsfr/test/blackbox/bgp"
 	"nsfr/test/blackbox/wire"
 )
 
@@ -50,7 +50,7 @@ type model struct {
 	violations []string
 }
 
-// modelPeer is a BGP neighbor and graceful restart helper that validates its input.
+// modelPeer is a speaker that validates its input, and has an output queue and an indexed table in place of the speaker's.
 type modelPeer struct {
 	*speaker
 	model *model
@@ -59,18 +59,13 @@ type modelPeer struct {
 	// While positive, these stop reading, connecting and writing.
 	stallCount, outageCount, writeStallCount atomic.Int32
 
-	stateMutex            sync.Mutex
-	socket                net.Conn
-	isUp, hasEndOfRIB     bool
+	// The speaker's Mutex guards the following fields.
 	announced             []modelRoute
 	output                [][]byte
 	wake                  chan struct{}
-	received              []receivedRoute
-	isStale               []bool
+	received              *bgp.IndexedTable[receivedRoute]
 	maxVersions           [][]uint32 // by source and prefix
-	closeCount            int
 	stableWithdrawalCount int
-	receivedUpdateCount   int
 	events                []string
 }
 
@@ -88,8 +83,19 @@ func (m *model) addPeer(as uint32, options speakerOptions) *modelPeer {
 	count := len(m.prefixes)
 	p := &modelPeer{
 		speaker: m.router.addSpeaker(as, options), model: m, index: len(m.peers), wake: make(chan struct{}, 1),
-		announced: make([]modelRoute, count), received: make([]receivedRoute, count), isStale: make([]bool, count), maxVersions: make([][]uint32, 128),
+		announced: make([]modelRoute, count), maxVersions: make([][]uint32, 128),
 	}
+	numbering := bgp.Numbering{
+		Count:     count,
+		GetIndex:  func(prefix netip.Prefix) int { return m.indexes[prefix] },
+		GetFamily: func(index int) uint16 { return wire.GetFamily(m.prefixes[index]) },
+	}
+	p.received = bgp.NewIndexedTable[receivedRoute](numbering, func(index int, _ string) {
+		if index < m.stableCount {
+			p.stableWithdrawalCount++
+		}
+	})
+	p.AdjRIBIn = p.received
 	p.entry, m.peers = p.neighbor, append(m.peers, p)
 	return p
 }
@@ -148,8 +154,8 @@ func (p *modelPeer) encodeRoutes(route modelRoute, indexes []int) (messages [][]
 
 // setRoutes announces a new version of the prefixes at indexes, or withdraws them if pathLength is 0.
 func (p *modelPeer) setRoutes(pathLength, class int, indexes ...int) {
-	p.stateMutex.Lock()
-	defer p.stateMutex.Unlock()
+	p.Mutex.Lock()
+	defer p.Mutex.Unlock()
 	var route modelRoute
 	if pathLength > 0 {
 		route = modelRoute{p.model.version.Add(1), uint8(pathLength), uint8(class)}
@@ -157,7 +163,7 @@ func (p *modelPeer) setRoutes(pathLength, class int, indexes ...int) {
 	for _, index := range indexes {
 		p.announced[index] = route
 	}
-	if p.isUp {
+	if p.IsEstablished {
 		p.queueMessages(p.encodeRoutes(route, indexes)...)
 	}
 }
@@ -172,20 +178,18 @@ func (p *modelPeer) queueMessages(messages ...[]byte) {
 
 // requestRefresh deletes the received routes and sends ROUTE-REFRESH for both families.
 func (p *modelPeer) requestRefresh() {
-	p.stateMutex.Lock()
-	defer p.stateMutex.Unlock()
-	if p.isUp {
-		clear(p.received)
-		p.queueMessages(wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, wire.AFIIPv4, 0, 1}), wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, wire.AFIIPv6, 0, 1}))
+	p.Mutex.Lock()
+	defer p.Mutex.Unlock()
+	if p.IsEstablished {
+		clear(p.received.Routes)
+		p.queueMessages(wire.EncodeRouteRefresh(wire.AFIIPv4), wire.EncodeRouteRefresh(wire.AFIIPv6))
 	}
 }
 
 func (p *modelPeer) closeSocket() {
-	p.stateMutex.Lock()
-	defer p.stateMutex.Unlock()
-	if p.socket != nil {
-		p.socket.Close()
-	}
+	p.Mutex.Lock()
+	defer p.Mutex.Unlock()
+	p.CloseConnection()
 }
 
 func (p *modelPeer) queueTable() {
@@ -201,16 +205,17 @@ func (p *modelPeer) queueTable() {
 }
 
 func (p *modelPeer) connectRepeatedly(ctx context.Context) {
-	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+	bgp.RunConnectLoop(ctx, func() {
 		if p.outageCount.Load() > 0 {
-			continue
+			return
 		}
 		options := p.getOptions()
-		options.readBytesPerSecond = 1 // It only selects the small receive buffer.
-		if socket, err := p.dialRouter(ctx, options); err == nil {
+		endpoint := p.buildEndpoint(options)
+		endpoint.ReceiveBufferSize = smallReceiveBufferSize
+		if socket, err := endpoint.Dial(ctx); err == nil {
 			p.serveConnection(ctx, socket, options)
 		}
-	}
+	})
 }
 
 func (p *modelPeer) writeOutput(ctx context.Context, socket net.Conn, wake chan struct{}) {
@@ -219,119 +224,70 @@ func (p *modelPeer) writeOutput(ctx context.Context, socket net.Conn, wake chan 
 		select {
 		case <-wake:
 		case <-time.After(time.Second):
-			output = append(output, wire.EncodeMessage(wire.MessageKeepalive, nil))
+			output = append(output, wire.EncodeKeepalive())
 		}
 		for p.writeStallCount.Load() > 0 && ctx.Err() == nil {
 			time.Sleep(5 * time.Millisecond)
 		}
-		p.stateMutex.Lock()
-		if p.socket == socket {
+		p.Mutex.Lock()
+		if p.Connection == socket {
 			output, p.output = append(output, p.output...), nil
 		}
-		p.stateMutex.Unlock()
+		p.Mutex.Unlock()
 		socket.Write(slices.Concat(output...))
 	}
 }
 
 func (p *modelPeer) serveConnection(ctx context.Context, socket net.Conn, options speakerOptions) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { socket.Close() })
-	p.stateMutex.Lock()
-	p.socket, p.output, p.wake = socket, nil, make(chan struct{}, 1)
-	p.stateMutex.Unlock()
-	socket.Write(p.encodeOpen(options))
-	reader, retainsRoutes := bufio.NewReaderSize(socket, 16<<10), !options.noGracefulRestart
-	var err error
-	for message := make([]byte, wire.StandardMessageSize); ; {
-		for p.stallCount.Load() > 0 && ctx.Err() == nil {
-			time.Sleep(5 * time.Millisecond)
-		}
-		if _, err = io.ReadFull(reader, message[:wire.HeaderSize]); err != nil {
-			break
-		}
-		length := int(wire.NetworkOrder.Uint16(message[16:]))
-		if bytes.Count(message[:16], []byte{0xff}) != 16 || length < wire.HeaderSize || length > wire.StandardMessageSize || message[18] == 0 || message[18] > wire.MessageRouteRefresh {
-			p.model.reportViolation("peer %d received the invalid header %x", p.index, message[:wire.HeaderSize])
-			break
-		}
-		body := message[wire.HeaderSize:length]
-		if _, err = io.ReadFull(reader, body); err != nil {
-			break
-		}
-		p.stateMutex.Lock()
-		switch message[18] {
-		case wire.MessageOpen:
-			if p.isUp {
-				p.model.reportViolation("peer %d received an OPEN on an established session", p.index)
+	p.Mutex.Lock()
+	p.output, p.wake = nil, make(chan struct{}, 1)
+	p.Mutex.Unlock()
+	p.RunSession(ctx, bgp.Session{
+		Connection: socket, Reader: bufio.NewReaderSize(socket, 16<<10), Open: p.buildOpen(options),
+		WaitToRead: func(ctx context.Context) {
+			for p.stallCount.Load() > 0 && ctx.Err() == nil {
+				time.Sleep(5 * time.Millisecond)
 			}
-			if !wire.ParseOpen(body).HasForwardingBit {
-				p.sweepStaleRoutes(wire.AFIIPv4, wire.AFIIPv6)
+		},
+		OnMessage: p.validateMessage,
+		OnOpen: func(ctx context.Context, open wire.OpenMessage) {
+			if !open.HasForwardingBit {
+				p.SweepStaleRoutes("OPEN without the F bit")
 			}
-			socket.Write(wire.EncodeMessage(wire.MessageKeepalive, nil))
 			go p.writeOutput(ctx, socket, p.wake)
-		case wire.MessageKeepalive:
-			if !p.isUp {
-				p.isUp, p.events = true, append(p.events, formatTime()+" established")
+		},
+		OnEstablished: func(context.Context) {
+			p.events = append(p.events, formatTime()+" established")
+			p.queueTable()
+			p.queueMessages(wire.EncodeEndOfRIBs())
+		},
+		OnAnnouncement: p.storeRoutes,
+		OnRouteRefresh: func(family uint16) {
+			if family == wire.AFIIPv4 {
 				p.queueTable()
-				p.queueMessages(wire.EncodeWithdrawal(wire.AFIIPv4, nil), wire.EncodeWithdrawal(wire.AFIIPv6, nil))
 			}
-		case wire.MessageRouteRefresh:
-			if body[1] == wire.AFIIPv4 {
-				p.queueTable()
-			}
-		case wire.MessageNotification:
-			p.events = append(p.events, fmt.Sprintf("%s NOTIFICATION %v", formatTime(), body))
-			retainsRoutes = retainsRoutes && (body[0] != 6 || body[1] != 9)
-			if body[0] != 6 {
-				p.model.reportViolation("peer %d received NOTIFICATION %v", p.index, body)
-			}
-		case wire.MessageUpdate:
-			p.applyUpdate(wire.ParseUpdate(body))
-		}
-		p.stateMutex.Unlock()
-	}
-	p.stateMutex.Lock()
-	defer p.stateMutex.Unlock()
-	if p.socket = nil; !p.isUp {
-		return
-	}
-	p.isUp, p.hasEndOfRIB, p.closeCount, p.events = false, false, p.closeCount+1, append(p.events, fmt.Sprintf("%s closed: %v", formatTime(), err))
-	for index := range p.isStale {
-		p.isStale[index] = true
-	}
-	if !retainsRoutes {
-		p.sweepStaleRoutes(wire.AFIIPv4, wire.AFIIPv6)
-	}
+		},
+		OnDisconnect: func(_ bool, cause error) {
+			p.events = append(p.events, fmt.Sprintf("%s closed: %v", formatTime(), cause))
+		},
+	})
 }
 
-func (p *modelPeer) sweepStaleRoutes(families ...uint16) {
-	for index, isStale := range p.isStale {
-		if isStale && slices.Contains(families, wire.GetFamily(p.model.prefixes[index])) {
-			p.deleteRoute(index)
+func (p *modelPeer) validateMessage(messageType byte, body []byte) {
+	switch {
+	case wire.HeaderSize+len(body) > wire.StandardMessageSize || messageType == 0 || messageType > wire.MessageRouteRefresh:
+		p.model.reportViolation("peer %d received a message of type %d with a body of %d bytes", p.index, messageType, len(body))
+	case messageType == wire.MessageOpen && p.IsEstablished:
+		p.model.reportViolation("peer %d received an OPEN on an established session", p.index)
+	case messageType == wire.MessageNotification:
+		p.events = append(p.events, fmt.Sprintf("%s NOTIFICATION %v", formatTime(), body))
+		if body[0] != 6 {
+			p.model.reportViolation("peer %d received NOTIFICATION %v", p.index, body)
 		}
 	}
 }
 
-func (p *modelPeer) deleteRoute(index int) {
-	if index < p.model.stableCount && p.received[index].isPresent {
-		p.stableWithdrawalCount++
-	}
-	p.received[index], p.isStale[index] = receivedRoute{}, false
-}
-
-func (p *modelPeer) applyUpdate(update wire.UpdateMessage) {
-	p.receivedUpdateCount++
-	if update.EndOfRIBFamily != 0 {
-		p.sweepStaleRoutes(update.EndOfRIBFamily)
-		p.hasEndOfRIB = p.hasEndOfRIB || update.EndOfRIBFamily == wire.AFIIPv4
-	}
-	for _, prefix := range update.Withdrawn {
-		p.deleteRoute(p.model.indexes[prefix])
-	}
-	if len(update.Announced) == 0 {
-		return
-	}
+func (p *modelPeer) storeRoutes(update wire.UpdateMessage) {
 	path, _ := wire.ParseASPath(p.getASSize(), update.Attributes[wire.AttributeASPath].Value)
 	route := receivedRoute{isPresent: true, source: -1, pathLength: uint8(len(path))}
 	if identity := update.Attributes[wire.AttributeLargeCommunities].Value; len(identity) == 12 {
@@ -346,11 +302,12 @@ func (p *modelPeer) applyUpdate(update wire.UpdateMessage) {
 			p.model.reportViolation("peer %d received the unknown or own route %v %+v", p.index, prefix, route)
 			continue
 		}
-		if p.received[index], p.isStale[index] = route, false; route.source < 0 {
+		p.received.SetRoute(index, route)
+		if route.source < 0 {
 			continue
 		}
 		if p.maxVersions[route.source] == nil {
-			p.maxVersions[route.source] = make([]uint32, len(p.received))
+			p.maxVersions[route.source] = make([]uint32, len(p.announced))
 		}
 		if maxVersion := &p.maxVersions[route.source][index]; route.version < *maxVersion {
 			p.model.reportViolation("peer %d received %v %+v after version %d", p.index, prefix, route, *maxVersion)
@@ -397,7 +354,7 @@ func (m *model) selectBestPaths() []bestPath {
 			continue
 		}
 		policy := p.entry["import"]
-		p.stateMutex.Lock()
+		p.Mutex.Lock()
 		for index, route := range p.announced {
 			if route.version == 0 || m.isRejected(policy, index, route) || !p.hasFamily(index) {
 				continue
@@ -413,7 +370,7 @@ func (m *model) selectBestPaths() []bestPath {
 				ranks[index], paths[index] = rank, bestPath{p, route, policy == "tag-3" && route.class == 3}
 			}
 		}
-		p.stateMutex.Unlock()
+		p.Mutex.Unlock()
 	}
 	return paths
 }
@@ -442,15 +399,17 @@ func (p *modelPeer) computeExport(index int, best bestPath) (expected receivedRo
 // listPeerDifferences compares what each configured peer has received with the model.
 func (m *model) listPeerDifferences(paths []bestPath) (differences []string) {
 	for _, p := range m.peers {
-		p.stateMutex.Lock()
-		if p.isUp != p.isConfigured() || p.isUp && !p.hasEndOfRIB {
-			differences = append(differences, fmt.Sprintf("peer %d: established %t, End-of-RIB %t, configured %t", p.index, p.isUp, p.hasEndOfRIB, p.isConfigured()))
-		} else if p.isUp {
+		p.Mutex.Lock()
+		if hasEndOfRIB := p.IsEstablished && p.HasEndOfRIB[0]; p.IsEstablished != p.isConfigured() || p.IsEstablished && !hasEndOfRIB {
+			differences = append(differences, fmt.Sprintf("peer %d: established %t, End-of-RIB %t, configured %t",
+				p.index, p.IsEstablished, hasEndOfRIB, p.isConfigured()))
+		} else if p.IsEstablished {
 			wrongCount, example := 0, ""
-			for index, actual := range p.received {
+			for index, actual := range p.received.Routes {
 				if expected := p.computeExport(index, paths[index]); actual != expected {
 					if wrongCount++; example == "" {
-						example = fmt.Sprintf("%v is %+v (stale %t), expected %+v", m.prefixes[index], actual, p.isStale[index], expected)
+						example = fmt.Sprintf("%v is %+v (stale %t), expected %+v",
+							m.prefixes[index], actual, p.received.IsStale[index], expected)
 					}
 				}
 			}
@@ -458,7 +417,7 @@ func (m *model) listPeerDifferences(paths []bestPath) (differences []string) {
 				differences = append(differences, fmt.Sprintf("peer %d: %d wrong routes: %s", p.index, wrongCount, example))
 			}
 		}
-		p.stateMutex.Unlock()
+		p.Mutex.Unlock()
 	}
 	return differences
 }
@@ -522,15 +481,15 @@ func (m *model) waitForConvergence(timeout time.Duration, slots ...int) (differe
 // sumPeers adds a counter over all peers.
 func (m *model) sumPeers(getCount func(*modelPeer) int) (total int) {
 	for _, p := range m.peers {
-		p.stateMutex.Lock()
+		p.Mutex.Lock()
 		total += getCount(p)
-		p.stateMutex.Unlock()
+		p.Mutex.Unlock()
 	}
 	return total
 }
 
 func (m *model) countClosedSessions() int {
-	return m.sumPeers(func(p *modelPeer) int { return p.closeCount })
+	return m.sumPeers(func(p *modelPeer) int { return p.DisconnectCount })
 }
 
 func listIndexes(start, end int) (indexes []int) {

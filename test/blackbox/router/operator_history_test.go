@@ -62,6 +62,7 @@ func runMigration(t *testing.T, binaryVariable string) {
 
 func TestMigrationFromOldRelease(t *testing.T)      { runMigration(t, "NSFR_OLD_BINARY") }
 func TestMigrationFromPreviousRelease(t *testing.T) { runMigration(t, "NSFR_PREVIOUS_BINARY") }
+func TestMigrationFromLastRelease(t *testing.T)     { runMigration(t, "NSFR_LAST_BINARY") }
 
 // assertFirstRevision requires a new history with the config file, which originates expected.
 func assertFirstRevision(r *router, expected netip.Prefix) {
@@ -110,7 +111,8 @@ func TestRestoreUnderTheSameSupervisor(t *testing.T) {
 	history, backupPath := r.describeCommand("config", "history"), r.copyDisk("processor-1")
 	r.setOriginatedPrefix(thirdPrefix)
 	r.writeConfig()
-	r.runShell("", `for name in processor-* card-*; do touch hold-$name; done; kill -KILL $(cat */pid); sleep 1; rm -r processor-* card-* hold-*`)
+	r.runShell("", `for name in processor-* card-*; do touch hold-$name; done; kill -KILL $(cat */pid); sleep 1
+		remove_live processor-* card-*; rm hold-*`)
 	assertFirstRevision(r, thirdPrefix)
 	r.restoreBackup(backupPath)
 	assertHistory(r, history, secondPrefix)

@@ -22,7 +22,7 @@ func runLossOfAllDisks(t *testing.T, keepsSupervisor bool) {
 	if !keepsSupervisor {
 		r.stopSupervisor(syscall.SIGTERM)
 	}
-	r.runShell("", `sleep 0.5; rm -r */redundancy startup-config.yaml; rm hold-*`)
+	r.runShell("", `sleep 0.5; remove_live */redundancy startup-config.yaml; rm hold-*`)
 	if !keepsSupervisor {
 		r.startSupervisor()
 	}
@@ -32,17 +32,12 @@ func runLossOfAllDisks(t *testing.T, keepsSupervisor bool) {
 func TestNewHistoryUnderRunningSupervisor(t *testing.T)        { runLossOfAllDisks(t, true) }
 func TestNewHistoryUnderRunningSupervisorControl(t *testing.T) { runLossOfAllDisks(t, false) }
 
-// removeLivePaths requires that paths exist. rm fails if a running process adds a file to a directory that it has emptied.
-func (r *router) removeLivePaths(paths string) {
-	r.runShell("", "ls -d "+paths+" && { rm -r "+paths+" || rm -rf "+paths+" || rm -rf "+paths+"; }")
-}
-
 // runPIDFileAfterRemoval requires that the pid file, which every runbook reads, names the running standby.
 func runPIDFileAfterRemoval(t *testing.T, removedPath string, replacesSupervisor bool) {
 	r := newRouter(t)
 	r.startRouter()
 	expected, _ := r.readPID("processor-1")
-	r.removeLivePaths(removedPath)
+	r.runShell("", "remove_live "+removedPath)
 	time.Sleep(2 * time.Second)
 	if replacesSupervisor {
 		r.stopSupervisor(syscall.SIGKILL)
@@ -63,7 +58,7 @@ func TestPIDFileOfRemovedDirectoryControl(t *testing.T) {
 func runAdoptionAfterRemoval(t *testing.T, removedPaths string) {
 	r := newRouter(t)
 	r.startRouter()
-	r.removeLivePaths(removedPaths)
+	r.runShell("", "remove_live "+removedPaths)
 	time.Sleep(6 * time.Second)
 	r.stopSupervisor(syscall.SIGKILL)
 	r.startSupervisor()

@@ -43,7 +43,7 @@ func runOldDiskAfterMigration(t *testing.T, restartsRouter bool) {
 		r.stopSupervisor(syscall.SIGTERM)
 		r.startSupervisor()
 	}
-	r.runShell(diskPath, `rm -r processor-1; cp -a "$BACKUP" processor-1; rm hold-processor-1`)
+	r.runShell(diskPath, `remove_live processor-1; cp -a "$BACKUP" processor-1; rm hold-processor-1`)
 	assertRunningConfig(r, s, thirdPrefix)
 }
 

@@ -20,10 +20,14 @@ var (
 	thirdPrefix  = netip.MustParsePrefix("198.51.100.128/26")
 )
 
+// shellFunctions defines remove_live, which is rm -r for a running router. It requires that its arguments exist.
+// One rm can fail, because a process can add a file to a directory that rm has emptied.
+const shellFunctions = `remove_live() { ls -d "$@" && { rm -r "$@" || rm -rf "$@" || rm -rf "$@"; }; }; `
+
 // runShell runs script in the state directory, as the runbooks of docs/operations.md do. $BACKUP is backupPath.
 func (r *router) runShell(backupPath, script string) {
 	r.t.Helper()
-	command := exec.Command("sh", "-e", "-c", script)
+	command := exec.Command("sh", "-e", "-c", shellFunctions+script)
 	command.Dir, command.Env = r.getStatePath(), append(os.Environ(), "BACKUP="+backupPath)
 	if output, err := command.CombinedOutput(); err != nil {
 		r.t.Fatalf("%s: %v: %s", script, err, output)
@@ -70,7 +74,7 @@ func (r *router) copyDisk(processName string) string {
 
 // replaceDisk follows "A disk is lost, corrupt or full". An empty diskPath stands for an empty disk.
 func (r *router) replaceDisk(processName, diskPath string) {
-	r.runShell(diskPath, fmt.Sprintf(`touch hold-%[1]s; kill $(cat %[1]s/pid); sleep 1; rm -r %[1]s
+	r.runShell(diskPath, fmt.Sprintf(`touch hold-%[1]s; kill $(cat %[1]s/pid); sleep 1; remove_live %[1]s
 		if [ -n "$BACKUP" ]; then cp -a "$BACKUP" %[1]s; fi; rm hold-%[1]s`, processName))
 }
 
@@ -95,7 +99,7 @@ func assertRunningConfig(r *router, s *speaker, expected netip.Prefix) {
 		return strings.Contains(r.describeCommand("config", "show"), expected.String()) && s.isEstablished() && s.getRoute(expected) != nil
 	}) {
 		received := readState(s, func(state *speakerState) (prefixes []netip.Prefix) {
-			for prefix := range state.routes {
+			for prefix := range state.Routes {
 				prefixes = append(prefixes, prefix)
 			}
 			return prefixes

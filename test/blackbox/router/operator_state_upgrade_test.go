@@ -128,7 +128,8 @@ func runRestoreOfUnconfirmedBackup(t *testing.T, backupDelay time.Duration) {
 	time.Sleep(backupDelay)
 	backupPath := r.copyDisk("processor-1")
 	waitForValue(t, "the config revision", func() int { return r.getRedundancy().ConfigRevision }, 4)
-	r.runShell("", "touch hold-processor-0 hold-processor-1; kill -KILL $(cat processor-?/pid); sleep 0.3; rm -r processor-? hold-*; sleep 1.5")
+	r.runShell("", `touch hold-processor-0 hold-processor-1; kill -KILL $(cat processor-?/pid); sleep 0.3
+		remove_live processor-?; rm hold-*; sleep 1.5`)
 	r.restoreBackup(backupPath)
 	assertRunningConfig(r, s, secondPrefix)
 	if status, _, _ := strings.Cut(r.describeCommand("show", "redundancy"), "\n\n"); strings.Contains(status, "not restored") {
@@ -150,7 +151,8 @@ func runLossOfAllDisksAndProcesses(t *testing.T, isHeld bool) {
 	if isHeld {
 		r.runShell("", `for name in processor-? card-?; do touch hold-$name; done`)
 	}
-	r.runShell("", `pids=$(cat */pid); kill -STOP $pids; sleep 0.1; rm -r processor-? card-?; kill -KILL $pids; sleep 1; rm -f hold-*`)
+	r.runShell("", `pids=$(cat */pid); kill -STOP $pids; sleep 0.1
+		remove_live processor-? card-?; kill -KILL $pids; sleep 1; rm -f hold-*`)
 	assertRunningConfig(r, s, secondPrefix)
 }
 

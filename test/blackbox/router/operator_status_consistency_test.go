@@ -148,7 +148,7 @@ func listStatusDifferences(r *router, announced []map[netip.Prefix]bool) (differ
 				compare(label+" End-of-RIB flags", family.EndOfRIBReceived && family.EndOfRIBSent, true)
 				compare(label+" stale_seconds_left", family.StaleSecondsLeft, 0.0)
 				compare(label+" advertised_count", family.AdvertisedCount, readState(s, func(state *speakerState) (count int) {
-					for prefix := range state.routes {
+					for prefix := range state.Routes {
 						if isInFamily(prefix) {
 							count++
 						}
@@ -196,7 +196,7 @@ func runRandomOperations(t *testing.T, random *rand.Rand) {
 	for deadline := time.Now().Add(100 * time.Second); time.Now().Before(deadline); {
 		index := random.Intn(len(r.speakers))
 		s := r.speakers[index]
-		before := r.getSummary()
+		before, startTime := r.getSummary(), time.Now()
 		var disconnectCounts []int
 		for _, other := range r.speakers {
 			disconnectCounts = append(disconnectCounts, other.countDisconnects())
@@ -276,7 +276,13 @@ func runRandomOperations(t *testing.T, random *rand.Rand) {
 				t.Errorf("after %v: %v had %d disconnects, but flap_count %d -> %d, restart_count %d -> %d",
 					recent, neighbor.Address, disconnectCount, earlier.FlapCount, neighbor.FlapCount, earlier.RestartCount, neighbor.RestartCount)
 			}
-			if disconnectCount == 0 && earlier.State == neighbor.State && operation != "kill-both" && (neighbor.Since.Sub(earlier.Since).Abs() > time.Second || neighbor.LastError != earlier.LastError) {
+			hasChanged := neighbor.Since.Sub(earlier.Since).Abs() > time.Second || neighbor.LastError != earlier.LastError
+			if operation == "replace" && other == s { // It is a new neighbor, also if its disabled port had no session to end.
+				if neighbor.Since.Before(startTime) {
+					t.Errorf("after %v: new neighbor %v has since %v, expected %v or later",
+						recent, neighbor.Address, neighbor.Since, startTime)
+				}
+			} else if disconnectCount == 0 && earlier.State == neighbor.State && operation != "kill-both" && hasChanged {
 				t.Errorf("after %v: %v (%s) since %v -> %v, last_error %q -> %q", recent, neighbor.Address, neighbor.State, earlier.Since, neighbor.Since, earlier.LastError, neighbor.LastError)
 			}
 			if last := records[len(records)-1]; r.getRedundancy().Epoch != previous.Epoch {

@@ -67,11 +67,11 @@ func runOverloadedExport(t *testing.T, addedCount int, disturb func(*router)) {
 	}
 	isConverged := func(receiver *speaker) bool {
 		return readState(receiver, func(state *speakerState) bool {
-			if len(state.routes) != tableSize+addedCount {
+			if len(state.Routes) != tableSize+addedCount {
 				return false
 			}
 			for _, prefix := range table {
-				if len(state.routes[prefix][wire.AttributeASPath].Value) != 2+4*4 {
+				if len(state.Routes[prefix][wire.AttributeASPath].Value) != 2+4*4 {
 					return false
 				}
 			}

@@ -5,7 +5,6 @@ package router
 import (
 	"net"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,28 +20,7 @@ func (s *speaker) listenUDP(portNumber uint16) *net.UDPConn {
 	return socket
 }
 
-// encodeProbe returns a GRE header followed by an IPv4 or IPv6 header without payload.
-func encodeProbe(source, destination netip.Addr) []byte {
-	const ttl, experimentalProtocol = 64, 253
-	if destination.Is6() {
-		return slices.Concat([]byte{0, 0, 0x86, 0xdd, 0x60, 0, 0, 0, 0, 0, experimentalProtocol, ttl}, source.AsSlice(), destination.AsSlice())
-	}
-	header := slices.Concat([]byte{0x45, 0, 0, 20, 0, 0, 0, 0, ttl, experimentalProtocol, 0, 0}, source.AsSlice(), destination.AsSlice())
-	putIPv4Checksum(header)
-	return append([]byte{0, 0, 0x08, 0x00}, header...)
-}
-
-func putIPv4Checksum(header []byte) {
-	clear(header[10:12])
-	var sum uint32
-	for word := range slices.Chunk(header, 2) {
-		sum += uint32(wire.NetworkOrder.Uint16(word))
-	}
-	sum = sum&0xffff + sum>>16
-	wire.NetworkOrder.PutUint16(header[10:], ^uint16(sum+sum>>16))
-}
-
-// parseProbe returns the inner addresses of a packet from encodeProbe.
+// parseProbe returns the inner addresses of a packet from wire.EncodeProbe.
 func parseProbe(packet []byte) (source, destination netip.Addr) {
 	addresses := packet[16:24]
 	if packet[4]>>4 == 6 {
@@ -61,7 +39,7 @@ func startProbes(ingress, egress *speaker, destination netip.Addr) (stopProbes f
 	if destination.Is6() {
 		source = ingress.link.peerIPv6
 	}
-	probe := encodeProbe(source, destination)
+	probe := wire.EncodeProbe(source, destination)
 	var sent, received atomic.Int64
 	var isStopped atomic.Bool
 	go func() {

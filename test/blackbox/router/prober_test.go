@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"nsfr/test/blackbox/wire"
 )
 
 // flowStatistics describes the probes for one destination.
@@ -49,7 +51,7 @@ func (r *router) startProber(ingress *speaker, interval time.Duration, prefixes 
 				address := source.AsSlice()
 				address[len(address)-1] = flow.generation
 				source, _ = netip.AddrFromSlice(address)
-				sender.WriteToUDPAddrPort(encodeProbe(source, destination), netip.AddrPortFrom(ingress.link.routerHost, packetPort))
+				sender.WriteToUDPAddrPort(wire.EncodeProbe(source, destination), netip.AddrPortFrom(ingress.link.routerHost, packetPort))
 				flow.sentCount++
 			}
 			p.mutex.Unlock()

@@ -3,8 +3,6 @@
 package router
 
 import (
-	"net"
-	"net/netip"
 	"testing"
 
 	"nsfr/test/blackbox/wire"
@@ -16,11 +14,7 @@ func checkOptionalParameters(t *testing.T, rejectsParameters bool) {
 	r := newRouter(t)
 	s := r.addSpeaker(64501, speakerOptions{isOffline: true})
 	s.neighbor["passive"], s.neighbor["families"] = false, []string{"ipv4"}
-	listener, err := net.Listen("tcp4", netip.AddrPortFrom(s.link.speakerHost, bgpPort).String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
+	listener := s.openListener()
 	go func() {
 		for {
 			connection, err := listener.Accept()
@@ -31,7 +25,7 @@ func checkOptionalParameters(t *testing.T, rejectsParameters bool) {
 				connection.Write(wire.EncodeMessage(wire.MessageNotification, []byte{2, 4}))
 			} else {
 				connection.Write(wire.EncodeMessage(wire.MessageOpen, []byte{4, 64501 >> 8, 64501 & 0xff, 0, 90, 192, 168, 1, 2, 0}))
-				for connection.Write(wire.EncodeMessage(wire.MessageKeepalive, nil)); err == nil; {
+				for connection.Write(wire.EncodeKeepalive()); err == nil; {
 					_, _, err = wire.ReadMessage(connection)
 				}
 			}

@@ -117,7 +117,7 @@ func checkWithdrawalAfterFlap(t *testing.T, hasRestartingNeighbor bool) {
 	time.Sleep(2 * time.Second)
 	prefix := readState(target, func(state *speakerState) (chosen netip.Prefix) {
 		for _, prefix := range prefixes {
-			if !state.stalePrefixes[prefix] {
+			if !state.StalePrefixes[prefix] {
 				chosen = prefix
 			}
 		}

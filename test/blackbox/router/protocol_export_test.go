@@ -20,7 +20,7 @@ func checkPacedWithdrawal(t *testing.T, portMbps, totalMbps int) {
 	target.setOffline(false)
 	time.Sleep(4 * time.Second)
 	sentPrefix := readState(target, func(state *speakerState) (prefix netip.Prefix) {
-		for prefix = range state.routes {
+		for prefix = range state.Routes {
 			break
 		}
 		return prefix

@@ -4,24 +4,46 @@ package router
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
 
 // checkIntervalChange lets FRR alternate its BFD transmit interval between 50 ms and the router's 15 ms.
 // FRR uses a shorter interval once it has the answer to its Poll.
+// A round in which FRR itself was silent for the detection time, as during a stall of its CPU, proves nothing and is repeated.
 func checkIntervalChange(t *testing.T, receivesFast bool) {
 	s := startBFDSetup(t, false, "15ms")
 	if receivesFast {
 		s.runFRRCommands("configure", "bfd", "profile nsfr", "receive-interval 15")
 	}
-	for round := range 30 {
+	const roundCount, maxRepeatCount = 30, 10
+	takePackets, repeatCount := s.startBFDCapture(), 0
+	var previous []capturedBFDPacket
+	for round := 0; round < roundCount+repeatCount; round++ {
 		for _, milliseconds := range []int{50, 15} {
 			s.runFRRCommands("configure", "bfd", "profile nsfr", fmt.Sprint("transmit-interval ", milliseconds))
 			time.Sleep(400 * time.Millisecond)
-			if s.getBFDStatus().DownCount > 0 {
-				t.Fatalf("BFD failed in round %d, when FRR changed its interval to %d ms, and %d routes were withdrawn", round, milliseconds, s.observer.countDeletions())
+			downCount := s.getBFDStatus().DownCount
+			packets := slices.Concat(previous, takePackets())
+			if downCount == repeatCount {
+				previous = packets[len(previous):]
+				continue
 			}
+			time.Sleep(200 * time.Millisecond) // The status can precede the router's packet.
+			if !hasDaemonTimedOut(append(packets, takePackets()...), 15*time.Millisecond) {
+				t.Fatalf("BFD failed in round %d, when FRR changed its interval to %d ms, and %d routes were withdrawn",
+					round, milliseconds, s.observer.countDeletions())
+			}
+			if repeatCount++; repeatCount > maxRepeatCount {
+				t.Fatalf("FRR was silent for the detection time in %d rounds", repeatCount)
+			}
+			t.Logf("FRR was silent for the detection time in round %d", round)
+			s.runFRRCommands("configure", "bfd", "profile nsfr", "transmit-interval 50")
+			s.waitUntilConverged(60 * time.Second)
+			takePackets()
+			previous = nil
+			break
 		}
 	}
 }

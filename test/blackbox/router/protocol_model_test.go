@@ -636,9 +636,9 @@ func (m *routingModel) runRandomStep() (description string) {
 		m.resendRoutes(s, openCount)
 		return "a commit with a reset"
 	default:
-		s.mutex.Lock()
-		clear(s.state.routes)
-		s.mutex.Unlock()
+		s.Mutex.Lock()
+		clear(s.state.Routes)
+		s.Mutex.Unlock()
 		s.sendMessage(wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, wire.AFIIPv4, 0, wire.SAFIUnicast}))
 		s.sendMessage(wire.EncodeMessage(wire.MessageRouteRefresh, []byte{0, wire.AFIIPv6, 0, wire.SAFIUnicast}))
 		return "a route refresh"

@@ -33,7 +33,7 @@ func checkImplicitWithdrawal(t *testing.T, change func(source, target *speaker, 
 	target.setOffline(false)
 	waitUntil(t, defaultTimeout, "the first routes", func() bool { return target.countRoutes() > 1000 })
 	sentPrefix := readState(target, func(state *speakerState) (prefix netip.Prefix) {
-		for prefix = range state.routes {
+		for prefix = range state.Routes {
 			break
 		}
 		return prefix

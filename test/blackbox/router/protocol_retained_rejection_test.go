@@ -30,7 +30,7 @@ func checkRejectionOfRetainedRoute(t *testing.T, isResent bool, change func(sour
 	time.Sleep(time.Second)
 	prefix := readState(target, func(state *speakerState) (chosen netip.Prefix) {
 		for _, prefix := range prefixes {
-			if state.stalePrefixes[prefix] != isResent {
+			if state.StalePrefixes[prefix] != isResent {
 				chosen = prefix
 			}
 		}

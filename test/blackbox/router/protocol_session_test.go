@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"nsfr/test/blackbox/bgp"
 	"nsfr/test/blackbox/wire"
 )
 
@@ -168,13 +169,13 @@ func TestBlockedOutputEndsSession(t *testing.T) {
 	source, blocked := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{isOffline: true, readBytesPerSecond: 1})
 	r.startRouter()
 	source.announceTable(generatePrefixes(0, 100_000))
-	connection, err := blocked.dialRouter(t.Context(), blocked.getOptions())
+	connection, err := blocked.buildEndpoint(blocked.getOptions()).Dial(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer connection.Close()
-	connection.Write(append(blocked.encodeOpen(blocked.getOptions()), wire.EncodeMessage(wire.MessageKeepalive, nil)...))
-	go sendKeepalives(t.Context(), connection, 10*time.Second)
+	connection.Write(append(wire.EncodeOpen(blocked.buildOpen(blocked.getOptions())), wire.EncodeKeepalive()...))
+	go bgp.SendKeepalives(t.Context(), connection, 10*time.Second)
 	waitForValue(t, "the state", func() string { return r.getNeighbor(blocked).State }, "Established")
 	startTime := time.Now()
 	for time.Since(startTime) < 11*time.Minute && r.getNeighbor(blocked).State == "Established" {

@@ -26,7 +26,7 @@ func checkWithdrawalOfRetainedRoute(t *testing.T, isResent bool, options speaker
 	time.Sleep(2 * time.Second)
 	prefix := readState(target, func(state *speakerState) (chosen netip.Prefix) {
 		for _, prefix := range prefixes {
-			if state.stalePrefixes[prefix] != isResent {
+			if state.StalePrefixes[prefix] != isResent {
 				chosen = prefix
 			}
 		}

@@ -339,7 +339,7 @@ func (run *randomRun) listModelDifferences() (differences []string) {
 		}
 	}
 	for _, m := range run.models {
-		routes := readState(m.speaker, func(state *speakerState) map[netip.Prefix]wire.AttributeSet { return maps.Clone(state.routes) })
+		routes := readState(m.speaker, func(state *speakerState) map[netip.Prefix]wire.AttributeSet { return maps.Clone(state.Routes) })
 		if staleCount := m.countRoutes() - m.countNonStaleRoutes(); staleCount > 0 {
 			differences = append(differences, fmt.Sprintf("%s has %d stale routes", m.name, staleCount))
 		}

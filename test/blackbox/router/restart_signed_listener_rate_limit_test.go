@@ -4,35 +4,9 @@ package router
 
 import (
 	"fmt"
-	"net"
-	"net/netip"
-	"syscall"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
-
-// listenWithPassword opens the speaker's BGP endpoint with its TCP MD5 key, and accepts no connection.
-func (s *speaker) listenWithPassword() {
-	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
-		return socket.Control(func(descriptor uintptr) {
-			signature := unix.TCPMD5Sig{Keylen: uint16(len(s.options.password))}
-			signature.Addr.Family = unix.AF_INET
-			copy(signature.Addr.Data[2:], s.link.routerHost.AsSlice())
-			copy(signature.Key[:], s.options.password)
-			if err := unix.SetsockoptTCPMD5Sig(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MD5SIG, &signature); err != nil {
-				s.t.Errorf("setsockopt TCP_MD5SIG: %v", err)
-			}
-		})
-	}}
-	config.SetMultipathTCP(false) // MPTCP sockets refuse TCP_MD5SIG.
-	listener, err := config.Listen(s.t.Context(), "tcp4", netip.AddrPortFrom(s.link.speakerHost, bgpPort).String())
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	s.t.Cleanup(func() { listener.Close() })
-}
 
 // checkSignedListenerWithRateLimit crashes the active processor. The neighbor of an unprotected session, which listens with
 // a password, then stops BFD and does not dial for 30 s. Its host admits synsPerSecond and answers no datagram, and its link works throughout.
@@ -42,7 +16,7 @@ func checkSignedListenerWithRateLimit(t *testing.T, synsPerSecond int) {
 	r.setNonstopRouting(false)
 	source, observer := r.addSpeaker(64501, speakerOptions{noBFDCBit: true, password: "secret"}), r.addSpeaker(64502, speakerOptions{})
 	source.neighbor["password"] = source.options.password
-	source.listenWithPassword()
+	source.openListener() // It accepts no connection.
 	bfd := source.addBFDPeer(200 * time.Millisecond)
 	source.announcePrefixes(generatePrefixes(0, 10)...)
 	table := fmt.Sprintf("syn_limit_%d", r.subnetIndex)

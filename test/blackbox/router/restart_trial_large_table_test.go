@@ -15,8 +15,8 @@ import (
 
 // feedFRR sends routeCount UPDATEs of 3 KB to the FRR at feedAddress.Next().
 func feedFRR(t *testing.T, feedAddress netip.Addr, routeCount int) {
-	feed := &speaker{t: t, as: 64520, link: link{peerIPv4: feedAddress}, options: speakerOptions{routerID: feedAddress, holdTime: 90 * time.Second, noGracefulRestart: true}}
-	feed.state = speakerState{routes: map[netip.Prefix]wire.AttributeSet{}, stalePrefixes: map[netip.Prefix]bool{}, deletionTimes: map[netip.Prefix]time.Time{}}
+	options := speakerOptions{routerID: feedAddress, holdTime: 90 * time.Second, noGracefulRestart: true}
+	feed := newSpeaker(t, link{peerIPv4: feedAddress}, 64520, options)
 	for index := range routeCount {
 		attributes := feed.buildAttributes(wire.AFIIPv4, uint32(100_000+index))
 		attributes[250] = wire.Attribute{Flags: wire.FlagOptional | wire.FlagTransitive, Value: make([]byte, 3000)}
@@ -25,7 +25,7 @@ func feedFRR(t *testing.T, feedAddress netip.Addr, routeCount int) {
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(500 * time.Millisecond) {
 			if connection, err := net.Dial("tcp4", netip.AddrPortFrom(feedAddress.Next(), 179).String()); err == nil {
-				feed.runSession(t.Context(), connection, feed.getOptions())
+				feed.runSession(t.Context(), connection, options)
 			}
 		}
 	}()

@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"nsfr/test/blackbox/wire"
 )
 
 const (
@@ -163,8 +161,7 @@ func (r *router) addSpeaker(as uint32, options speakerOptions) *speaker {
 	if options.restartTime == 0 {
 		options.restartTime = 300 * time.Second
 	}
-	s := &speaker{t: r.t, link: addresses, as: as, options: options}
-	s.state = speakerState{routes: map[netip.Prefix]wire.AttributeSet{}, stalePrefixes: map[netip.Prefix]bool{}, deletionTimes: map[netip.Prefix]time.Time{}}
+	s := newSpeaker(r.t, addresses, as, options)
 	s.port = fields{
 		"name":      fmt.Sprintf("port-%d", index),
 		"card":      len(r.speakers) % r.cardCount,

@@ -73,7 +73,7 @@ func TestStableRoutesDuringChurn(t *testing.T) {
 			if destination.Is6() {
 				source = observer.link.peerIPv6
 			}
-			sender.WriteToUDPAddrPort(encodeProbe(source, destination), netip.AddrPortFrom(observer.link.routerHost, packetPort))
+			sender.WriteToUDPAddrPort(wire.EncodeProbe(source, destination), netip.AddrPortFrom(observer.link.routerHost, packetPort))
 			sentCount.Add(1)
 		}
 	}

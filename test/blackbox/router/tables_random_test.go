@@ -476,9 +476,9 @@ func (r *randomChangeRun) compareExports(receiver *peer, bestPaths map[netip.Pre
 			expected[prefix] = text
 		}
 	}
-	receiver.mutex.Lock()
-	defer receiver.mutex.Unlock()
-	for prefix, set := range receiver.state.routes {
+	receiver.Mutex.Lock()
+	defer receiver.Mutex.Unlock()
+	for prefix, set := range receiver.state.Routes {
 		key := reflect.ValueOf(set).Pointer()
 		if formatted[key] == "" {
 			formatted[key] = formatReceived(set)
@@ -522,7 +522,8 @@ func (r *randomChangeRun) compareForwarding(entries map[netip.Prefix]forwardingE
 		if egressIndex < 0 || !ingress.isPortUp() {
 			continue
 		}
-		r.sockets[ingressIndex].WriteToUDPAddrPort(encodeProbe(ingress.getPeerAddress(prefix), prefix.Addr()), netip.AddrPortFrom(ingress.link.routerHost, packetPort))
+		probe := wire.EncodeProbe(ingress.getPeerAddress(prefix), prefix.Addr())
+		r.sockets[ingressIndex].WriteToUDPAddrPort(probe, netip.AddrPortFrom(ingress.link.routerHost, packetPort))
 		r.sockets[egressIndex].SetReadDeadline(time.Now().Add(time.Second))
 		for destination := (netip.Addr{}); destination != prefix.Addr(); _, destination = parseProbe(buffer) {
 			if _, err := r.sockets[egressIndex].Read(buffer); err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // releaseCommits has the commit of the binary that each environment variable of the upgrade tests names.
-var releaseCommits = map[string]string{"NSFR_OLD_BINARY": "01f17d4", "NSFR_PREVIOUS_BINARY": "bc31373"}
+var releaseCommits = map[string]string{"NSFR_OLD_BINARY": "01f17d4", "NSFR_PREVIOUS_BINARY": "bc31373", "NSFR_LAST_BINARY": "1e3181e"}
 
 // buildTags has the tags of the checkout's build that each environment variable names.
 var buildTags = map[string]string{"NSFR_BINARY": "", "NSFR_FAILPOINTS_BINARY": "failpoints"}

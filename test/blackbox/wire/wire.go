@@ -1,15 +1,17 @@
 //go:build blackbox
 
-// Package wire encodes and parses BGP messages for the black-box tests. It shares no code with the router.
+// Package wire encodes and parses BGP messages, and encodes probe packets, for the black-box tests. It shares no code with the router.
 package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 )
 
 // The sizes and codes of RFC 4271 and its extensions.
@@ -72,13 +74,29 @@ type Attribute struct {
 // the value of AttributeMPReach is only the next-hop field.
 type AttributeSet map[byte]Attribute
 
+// OpenOptions describes the OPEN of a dual-stack speaker with route refresh. If no flag is set,
+// it has 4-byte AS numbers, and graceful restart with the N bit and both F bits.
+type OpenOptions struct {
+	AS                    uint32
+	RouterID              netip.Addr
+	HoldTime, RestartTime time.Duration
+
+	NoFourByteAS, HasEnhancedRefresh, HasExtendedMessage bool
+	NoGracefulRestart, NoNotificationBit                 bool
+	HasRestartBit, NoForwardingBit                       bool
+	IsHelperOnly                                         bool // lists no family in the graceful restart capability
+}
+
 // OpenMessage is a parsed OPEN.
 type OpenMessage struct {
-	Capabilities     map[byte][]byte
-	HoldSeconds      int
-	Families         []uint16
-	HasRestartBit    bool
-	HasForwardingBit bool // for IPv4 unicast
+	Capabilities         map[byte][]byte
+	HoldSeconds          int
+	Families             []uint16
+	HasGracefulRestart   bool
+	RestartSeconds       int
+	HasRestartBit        bool
+	HasForwardingBit     bool // for IPv4 unicast
+	HasIPv6ForwardingBit bool
 }
 
 // UpdateMessage is a parsed UPDATE.
@@ -88,9 +106,14 @@ type UpdateMessage struct {
 	EndOfRIBFamily       uint16 // 0 unless the message is an End-of-RIB marker
 }
 
+// ErrInvalidHeader is the error for a wrong marker, or a length below HeaderSize.
+var ErrInvalidHeader = errors.New("invalid BGP header")
+
+var marker = slices.Repeat([]byte{0xff}, 16)
+
 // EncodeMessage prepends the header to body.
 func EncodeMessage(messageType byte, body []byte) []byte {
-	message := slices.Repeat([]byte{0xff}, 16)
+	message := append(make([]byte, 0, HeaderSize+len(body)), marker...)
 	message = NetworkOrder.AppendUint16(message, uint16(HeaderSize+len(body)))
 	return append(append(message, messageType), body...)
 }
@@ -101,9 +124,72 @@ func ReadMessage(reader io.Reader) (messageType byte, body []byte, err error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return 0, nil, err
 	}
-	body = make([]byte, NetworkOrder.Uint16(header[16:])-HeaderSize)
+	length := NetworkOrder.Uint16(header[16:])
+	if !slices.Equal(header[:16], marker) || length < HeaderSize {
+		return 0, nil, fmt.Errorf("%w %x", ErrInvalidHeader, header)
+	}
+	body = make([]byte, length-HeaderSize)
 	_, err = io.ReadFull(reader, body)
 	return header[18], body, err
+}
+
+// EncodeKeepalive returns a KEEPALIVE.
+func EncodeKeepalive() []byte { return EncodeMessage(MessageKeepalive, nil) }
+
+// EncodeRouteRefresh returns a request for the unicast routes of family.
+func EncodeRouteRefresh(family uint16) []byte {
+	return EncodeMessage(MessageRouteRefresh, []byte{0, byte(family), 0, SAFIUnicast})
+}
+
+// IsHardReset reports whether the body of a NOTIFICATION is the Hard Reset of RFC 8538.
+func IsHardReset(body []byte) bool { return body[0] == 6 && body[1] == 9 }
+
+// EncodeOpen returns an OPEN.
+func EncodeOpen(options OpenOptions) []byte {
+	capabilities := []byte{
+		CapabilityMultiprotocol, 4, 0, AFIIPv4, 0, SAFIUnicast,
+		CapabilityMultiprotocol, 4, 0, AFIIPv6, 0, SAFIUnicast,
+		CapabilityRouteRefresh, 0,
+	}
+	if !options.NoFourByteAS {
+		capabilities = NetworkOrder.AppendUint32(append(capabilities, CapabilityFourByteAS, 4), options.AS)
+	}
+	if options.HasEnhancedRefresh {
+		capabilities = append(capabilities, CapabilityEnhancedRefresh, 0)
+	}
+	if !options.NoGracefulRestart {
+		value := encodeGracefulRestart(options)
+		capabilities = append(append(capabilities, CapabilityGracefulRestart, byte(len(value))), value...)
+	}
+	if options.HasExtendedMessage {
+		capabilities = append(capabilities, CapabilityExtendedMessage, 0)
+	}
+	twoByteAS := uint16(options.AS)
+	if options.AS > 0xffff {
+		twoByteAS = ASTrans
+	}
+	body := NetworkOrder.AppendUint16(NetworkOrder.AppendUint16([]byte{4}, twoByteAS), uint16(options.HoldTime.Seconds()))
+	body = append(body, options.RouterID.AsSlice()...)
+	body = append(body, byte(len(capabilities)+2), 2, byte(len(capabilities)))
+	return EncodeMessage(MessageOpen, append(body, capabilities...))
+}
+
+func encodeGracefulRestart(options OpenOptions) []byte {
+	flagsAndRestartTime, familyFlags := uint16(options.RestartTime.Seconds()), byte(0x80)
+	if !options.NoNotificationBit {
+		flagsAndRestartTime |= 0x4000
+	}
+	if options.HasRestartBit {
+		flagsAndRestartTime |= 0x8000
+	}
+	if options.NoForwardingBit {
+		familyFlags = 0
+	}
+	value := NetworkOrder.AppendUint16(nil, flagsAndRestartTime)
+	if options.IsHelperOnly {
+		return value
+	}
+	return append(value, 0, AFIIPv4, SAFIUnicast, familyFlags, 0, AFIIPv6, SAFIUnicast, familyFlags)
 }
 
 // ParseOpen parses the body of an OPEN.
@@ -118,10 +204,13 @@ func ParseOpen(body []byte) OpenMessage {
 		}
 	}
 	if value := open.Capabilities[CapabilityGracefulRestart]; len(value) >= 2 {
-		open.HasRestartBit = value[0]&0x80 != 0
+		open.HasGracefulRestart, open.HasRestartBit, open.RestartSeconds = true, value[0]&0x80 != 0, int(NetworkOrder.Uint16(value)&0xfff)
 		for family := range slices.Chunk(value[2:], 4) {
-			if NetworkOrder.Uint16(family) == AFIIPv4 {
+			switch NetworkOrder.Uint16(family) {
+			case AFIIPv4:
 				open.HasForwardingBit = family[3]&0x80 != 0
+			case AFIIPv6:
+				open.HasIPv6ForwardingBit = family[3]&0x80 != 0
 			}
 		}
 	}
@@ -137,7 +226,8 @@ func GetFamily(prefix netip.Prefix) uint16 {
 }
 
 // EncodePrefixes returns the NLRI of prefixes.
-func EncodePrefixes(prefixes []netip.Prefix) (encoded []byte) {
+func EncodePrefixes(prefixes []netip.Prefix) []byte {
+	encoded := make([]byte, 0, 5*len(prefixes))
 	for _, prefix := range prefixes {
 		encoded = append(encoded, byte(prefix.Bits()))
 		encoded = append(encoded, prefix.Addr().AsSlice()[:(prefix.Bits()+7)/8]...)
@@ -147,11 +237,14 @@ func EncodePrefixes(prefixes []netip.Prefix) (encoded []byte) {
 
 // ParsePrefixes is the inverse of EncodePrefixes.
 func ParsePrefixes(encoded []byte, addressSize int) (prefixes []netip.Prefix) {
+	if len(encoded) > 0 {
+		prefixes = make([]netip.Prefix, 0, len(encoded)/(1+(int(encoded[0])+7)/8)) // exact if all have one length
+	}
 	for len(encoded) > 0 {
 		byteCount := (int(encoded[0]) + 7) / 8
-		addressBytes := make([]byte, addressSize)
-		copy(addressBytes, encoded[1:1+byteCount])
-		address, _ := netip.AddrFromSlice(addressBytes)
+		var addressBytes [16]byte
+		copy(addressBytes[:], encoded[1:1+byteCount])
+		address, _ := netip.AddrFromSlice(addressBytes[:addressSize])
 		prefixes = append(prefixes, netip.PrefixFrom(address, int(encoded[0])))
 		encoded = encoded[1+byteCount:]
 	}
@@ -175,9 +268,23 @@ func EncodeUpdate(withdrawn, attributes, announced []byte) []byte {
 	return EncodeMessage(MessageUpdate, append(body, announced...))
 }
 
+// BuildAttributes returns the mandatory attributes for the family of nextHop. An internal route has the local preference 100.
+func BuildAttributes(nextHop netip.Addr, isInternal bool, encodedPath []byte) AttributeSet {
+	attributes := AttributeSet{AttributeOrigin: {FlagTransitive, []byte{0}}, AttributeASPath: {FlagTransitive, encodedPath}}
+	if isInternal {
+		attributes[AttributeLocalPreference] = Attribute{FlagTransitive, []byte{0, 0, 0, 100}}
+	}
+	if nextHop.Is4() {
+		attributes[AttributeNextHop] = Attribute{FlagTransitive, nextHop.AsSlice()}
+	} else {
+		attributes[AttributeMPReach] = Attribute{FlagOptional, nextHop.AsSlice()}
+	}
+	return attributes
+}
+
 // EncodeAnnouncement returns one UPDATE. All prefixes must have the same family.
 func EncodeAnnouncement(attributes AttributeSet, prefixes []netip.Prefix) []byte {
-	var encoded []byte
+	encoded := make([]byte, 0, 128)
 	nlri := EncodePrefixes(prefixes)
 	for _, typeCode := range slices.Sorted(maps.Keys(attributes)) {
 		entry := attributes[typeCode]
@@ -197,6 +304,11 @@ func EncodeWithdrawal(family uint16, prefixes []netip.Prefix) []byte {
 	}
 	value := append([]byte{0, AFIIPv6, SAFIUnicast}, EncodePrefixes(prefixes)...)
 	return EncodeUpdate(nil, AppendAttribute(nil, AttributeMPUnreach, FlagOptional, value), nil)
+}
+
+// EncodeEndOfRIBs returns the End-of-RIB markers of both families.
+func EncodeEndOfRIBs() []byte {
+	return append(EncodeWithdrawal(AFIIPv4, nil), EncodeWithdrawal(AFIIPv6, nil)...)
 }
 
 // ParseUpdate parses the body of an UPDATE.

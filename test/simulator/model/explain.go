@@ -144,7 +144,18 @@ func (m *Model) ExplainRoute(receiver, prefix int, route Route, cursor *Cursor, 
 	if isExplained {
 		*cursor = found
 	}
+	if isExplained && route != (Route{}) && readTime >= m.advertisedTime {
+		m.observeReplacement(prefix, route.Source)
+	}
 	return isExplained
+}
+
+// observeReplacement follows an UPDATE with a route of source. The cards held that route first, even if no sample has seen it.
+func (m *Model) observeReplacement(prefix, source int) {
+	pins := m.pins[prefix]
+	if m.IsRecovering() && bits.OnesCount8(uint8(pins)) == 1 && pins != displacedPin && !pins.Has(source) && m.mayReplacePin(prefix) {
+		m.pins[prefix] |= displacedPin
+	}
 }
 
 // restrictRecovery permits an installed path that is not the best only if a revision that has selected it exports it.

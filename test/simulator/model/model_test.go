@@ -98,6 +98,23 @@ func TestRecoveryKeepsInstalledRoutes(t *testing.T) {
 	f.assertEntry("installed entry", 0, true)
 }
 
+func TestUpdateShowsThatARecoveryHasReplacedAnEntry(t *testing.T) {
+	for _, isAdvertised := range []bool{false, true} {
+		f := newFixture(t)
+		f.LoseProcessor()
+		f.Disconnect(0, false)
+		f.Forget(1 << 0)
+		f.Pin(0, 0)
+		f.StartEpoch()
+		f.now += testGracePeriod * 4 / 5
+		if isAdvertised {
+			f.assertRoute("replacement in the last quarter", Route{Source: 1, Version: worse.Version}, true)
+		}
+		f.Send(1, 0, Path{})
+		f.assertEntry("loss of the entry with the replacement's path", NoSource, isAdvertised)
+	}
+}
+
 func TestColdStartAppliesPolicies(t *testing.T) {
 	config := Config{Sessions: []Session{{}, {LocalPreference: 1, ImportTag: 7}, {ExportTag: 8}, {RejectedSources: 1 << 1}}}
 	result := ColdStart(&config, 0, []Path{best, worse, {}, {}})

@@ -33,6 +33,8 @@ type area struct {
 	lsps           []*isis.LSP
 	// acknowledged holds the sequence number that the router has named last for each LSP.
 	acknowledged map[isis.LSPID]uint32
+	// requested holds the LSPs that the router has asked for on each link, and has not named there since.
+	requested [cardCount][]isis.LSPID
 }
 
 func getIGPPortName(transit int) string { return fmt.Sprint(igpPortPrefix, transit) }
@@ -104,15 +106,15 @@ func (s *schedule) floodLSPs() {
 			continue
 		}
 		for _, lsp := range s.lsps {
-			if s.acknowledged[lsp.ID] != lsp.Sequence {
+			if s.acknowledged[lsp.ID] != lsp.Sequence || slices.Contains(s.requested[slot], lsp.ID) {
 				c.card.ReceivePDU(getIGPPortName(slot), lsp.Data)
 			}
 		}
 	}
 }
 
-// receivePDU takes what the router sends to a transit router.
-func (s *schedule) receivePDU(data []byte) {
+// receivePDU takes what the router sends to the transit router behind the card in slot.
+func (s *schedule) receivePDU(slot int, data []byte) {
 	pdu, err := isis.Decode(data, "")
 	if err != nil {
 		s.report("protocol", "a transit router cannot decode the PDU %x: %v", data, err)
@@ -123,6 +125,10 @@ func (s *schedule) receivePDU(data []byte) {
 		}
 		for _, summary := range snp.Entries {
 			s.acknowledged[summary.ID] = summary.Sequence
+			s.requested[slot] = slices.DeleteFunc(s.requested[slot], func(id isis.LSPID) bool { return id == summary.ID })
+			if summary.Sequence == 0 {
+				s.requested[slot] = append(s.requested[slot], summary.ID)
+			}
 		}
 	}
 }

@@ -153,7 +153,7 @@ func (s *schedule) startCard(slot int) {
 			s.update(func() { adjacency = s.getAdjacency(slot) })
 			return adjacency
 		},
-		SendPDU: func(pdu cardlink.PDU) { s.update(func() { s.receivePDU(pdu.Data) }) },
+		SendPDU: func(pdu cardlink.PDU) { s.update(func() { s.receivePDU(slot, pdu.Data) }) },
 	}
 	options := linecard.Options{Slot: slot, StateDirectory: directory, Chassis: chassis, Credentials: credentials, Logger: logger}
 	s.runMember(&c.member, func(ctx context.Context) error {

@@ -4,6 +4,37 @@
 //	neighbors: each UPDATE     cards: each FIB batch     ticks: all tables --questions--^
 //
 // The mutex of a schedule guards all of its state. Nothing blocks while holding it.
+//
+// # Events
+//
+// Each file events_NAME.go appends a feature to features. An event must tell the model what the router may do in response:
+// disturb excuses lateness, allowClose a closed connection, and allowFlush deleted routes. A fault lasts from a millisecond
+// to beyond the grace period, and may overlap the next. Most seeds prefer the events of one theme.
+//
+// Code takes no virtual time by itself. Each seed draws a cost and a batch size for the stages that package workload marks,
+// and a rate at which goroutines are delayed before they lock a mutex. A loop that polls without sleeping hangs the simulation.
+// A processor's starvation ends 5 s after its epoch, because the watchdog cannot see that a simulated process lacks CPU time.
+//
+// # Violations
+//
+// The router has 2 s to act on an input, not counting faults and simulated work. After a takeover that was not ready, the
+// model permits what the recovery mode does.
+//
+//   - One revision and one path of each neighbor explain each UPDATE and FIB entry, and neither goes back:
+//     unexplained-route, outdated-route, wrong-entry, wrong-backup.
+//   - No live route is withdrawn, by End-of-RIB or an OPEN either: false-withdrawal, early-end-of-rib, forwarding-bit, lost-entry.
+//   - No neighbor is sent a withdrawal of a prefix that it never had: needless-withdrawal, foreign-prefix.
+//   - No stale route outlives its deadline by 2 s: expired-entry, expired-route, retained-routes.
+//   - Each card has the shortest paths to the loopbacks, and none after the grace period without a processor. The neighbors
+//     of a dead anchor move: wrong-resolution, expired-resolution, dead-anchor.
+//   - No card takes a batch of a fenced epoch, and no acknowledged commit is lost: old-epoch, lost-commit.
+//   - If the router was ready, the loss of a processor closes no connection. Nor does a short cut or a broken relay:
+//     closed-connection, reset-session.
+//   - A stopped processor of a ready router is replaced long before 1 s, and a short pause of all processes replaces none:
+//     late-takeover, needless-takeover.
+//   - The router does once what is due: missing-end-of-rib, second-end-of-rib, missing-refresh, missing-reset, late-rollback.
+//   - Once all faults have ended, every table and count equals a cold start, and the router is ready: no-convergence.
+//   - No process panics, exits, hangs or has a data race: crash, process-exit, request-timeout.
 package schedule
 
 import (
