@@ -51,6 +51,7 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 ## The RIB: import and export
 
 - [rib-layout](rib-layout.md): The tables' layout, and the first round of tuning
+- [rib-packages](rib-packages.md): Which parts of the RIB have packages of their own, and one name for each kind of waiting
 - [compact-attribute-sets](compact-attribute-sets.md): Fitting two loaded processors in 2 GiB
 - [import-parallelism](import-parallelism.md): Dividing the import by neighbor or by prefix
 - [import-cache-misses](import-cache-misses.md): What the import's cache misses and instructions cost
@@ -89,6 +90,7 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 - [unstable-links](unstable-links.md): Hold-downs, and what a BFD failure does to a session
 - [planned-stop](planned-stop.md): What BFD signals when a router is stopped
 - [isis](isis.md): A takeover that changes no adjacency and no LSP
+- [isis-restart](isis-restart.md): A router that returns without a FIB
 - [recursive-next-hops](recursive-next-hops.md): Rerouting a million prefixes without rewriting them
 - [dynamic-next-hops](dynamic-next-hops.md): Route servers' clients and multipath sets
 
@@ -99,6 +101,7 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 - [management-queries](management-queries.md): Summaries and dumps over 60M paths
 - [bmp](bmp.md): Monitoring stations without a queue
 - [drain](drain.md): Why a drain is a key of the config
+- [manual-tests](manual-tests.md): Running the tutorial and the runbooks as printed, and what that found
 - [daily-jobs](daily-jobs.md): The cost of RPKI and BMP in a takeover, and a tested runbook
 - [crash-reports](crash-reports.md): Capturing and storing the stack of a crash
 - [running-under-systemd](running-under-systemd.md): What a real systemd showed
@@ -110,6 +113,7 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 
 ## Time and CPU cost
 
+- [missed-targets](missed-targets.md): Each missed target, with its roofline and the designs that were tried
 - [where-the-time-goes](where-the-time-goes.md): The phases of a recovery and of a route change, against their limits
 - [takeover-chain](takeover-chain.md): Two attempts to shorten a takeover
 - [nonstop-performance](nonstop-performance.md): The first tuning of nonstop routing
@@ -135,6 +139,8 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 - [fleet-on-one-machine](fleet-on-one-machine.md): The fleet's fault schedule on 80 routers
 - [fleet-of-400](fleet-of-400.md): Every run of 400 routers, and the stalls of their machines
 - [backbone-of-120](backbone-of-120.md): How many backbone routers fit on one machine
+- [reflected-copies](reflected-copies.md): Why external neighbors do not see a reflector fail
+- [expiry-priority](expiry-priority.md): The rank of a helper whose withdrawals are due
 
 ## The lab and the benchmarks
 
@@ -164,6 +170,7 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 - [weakened-checks](weakened-checks.md): Verdicts on checks that came to excuse more
 - [stalls-in-scenarios](stalls-in-scenarios.md): Judging a scenario in which the hypervisor stopped a CPU
 - [ci-packing](ci-packing.md): Which of CI's jobs share CPUs
+- [long-stage](long-stage.md): The long stage for release 0.6.0, and why further paths no longer wait
 - [separate-causes](separate-causes.md): Small bugs of 0.5.0, each with its cause and fix
 - [open-leads](open-leads.md): Suspected bugs, with and without a verdict
 
@@ -171,7 +178,9 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 
 - [baseline](baseline.md): The first run at full scale
 - [worse-runs-of-the-first-release](worse-runs-of-the-first-release.md): The runs of 0.1.0 that led to the fast path
-- [figures-at-274bef61](figures-at-274bef61.md): Every run behind the current figures
+- [figures-of-release-0.6.0](figures-of-release-0.6.0.md): Every run behind the current figures
+- [figures-at-274bef61](figures-at-274bef61.md): Earlier runs, beside release 0.5.0, the baseline and BIRD
 - [figures-of-release-0.3.0](figures-of-release-0.3.0.md): All figures of the last release without nonstop routing
 - [core-redesign-size](core-redesign-size.md): What the core of 0.4.0 removed and added
+- [size-of-release-0.6.0](size-of-release-0.6.0.md): The lines, timers and flags of 0.6.0
 - [parity-with-release-0.3.0](parity-with-release-0.3.0.md): Where 0.4.0 was slower than 0.3.0

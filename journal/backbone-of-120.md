@@ -1,9 +1,30 @@
 # How many backbone routers fit one machine
 
 **Problem.** `examples/backbone-120.yaml` puts 120 routers with 1M prefixes on 32 cores, and the lab's estimate refuses it. I assumed that the
-estimate, which predates the backbone, was too pessimistic. **It is right.** [docs/scale.md](../docs/scale.md#a-backbone) has the figures.
+estimate, which predates the backbone, was too pessimistic. **It is right.** [docs/scale.md](../docs/scale.md#a-backbone) has the current figures.
 
 All runs are single runs of that schedule, scaled to 30, 20 or 12 routers on 8 CPUs of a 32-vCPU guest whose other CPUs were busy.
+
+## The whole schedule
+
+These runs precede [reflected-copies.md](reflected-copies.md) and [expiry-priority.md](expiry-priority.md).
+
+| Routers on 8 CPUs (and at that density on 32) | 12 (48) | 20 (80) | 30 (120), stopped after six kills |
+| --- | --- | --- | --- |
+| Held | P1, P3, P4, P5, BFD, IGP, Forwarding, Advertisements | P4, P5 | P1, P2, P4, BFD, IGP |
+| **Violated** | P2 | All others | P3, Forwarding |
+| Cold start, and the whole run | 91 and 456 s | 232 and 912 s | 338 s |
+| Recovery of a core router killed in a burst | 0.05 to 0.17 s | 0.56 to 1.1 s | 1.9 to 6.4 s |
+| The same for both reflectors of a site, in two bursts | 0.25 and 0.59 s | 1.8 and 3.7 s | |
+| The same for a silent processor | 0.11 to 0.34 s | 0.77 to 8.7 s | |
+| A planned switchover in a wave | 0.09 to 0.20 s | 0.17 to 1.1 s | |
+| Last withdrawal after a missed deadline (limit 2 s) | **4.8 s** | **5.0 s** | |
+| Longest probe gap (limit 50 ms) | 30 ms | **66 ms** | 29 ms |
+| Idle CPUs in a burst | About 2 | None | None |
+| Peak anonymous memory with the lab, and the lab's estimate | 13.6 and 12.2 GiB | 21.9 and 19.8 GiB | 29.2 and 30.6 GiB |
+
+With 20 and 30 routers, the wrong FIB entries were all in dumps at a deadline, when changes were more than 5 s late. No converged dump of the 12 or 20 had one.
+During the run of 20, the hypervisor took up to 30% of the CPU time, and each false BFD failure that the report lists had steal time beside it.
 
 ## Cold start of 30 routers
 
@@ -48,7 +69,7 @@ whole batches, and the markers left seconds late. They now take it once, and wai
 
 ## Late withdrawals after a missed deadline
 
-With 12 routers, a reflector's neighbors got withdrawals up to 4.8 s after the expiry, which violates P2. **The checker is right, and the reflector lacked CPU time.** It is not fixed.
+With 12 routers, a reflector's neighbors got withdrawals up to 4.8 s after the expiry, which violates P2. **The checker is right, and the reflector lacked CPU time.** [expiry-priority.md](expiry-priority.md) has the fix.
 I had taken that machine for unsaturated, but it had no idle time for 6 s. IS-IS loses the router 1 s before its BGP deadline, so all 11 others select
 65,000 to 77,000 prefixes anew at once, in three waves, and their standbys do too. That takes about 35 CPU seconds in processors.
 
@@ -66,7 +87,7 @@ The same 12 routers on 8 CPUs, with a grace period of 10 s and several expiries 
 | Every standby at nice 19 instead of 11 | 2.9 and 3.4 s |
 | Both of the last two | 2.7 and 2.03 s |
 
-So no rank keeps the promise, and none was built. Five more expiries took 0.8 to 5.4 s, and are omitted because the script had mistaken active processors for standbys.
+None of these ranks keeps the promise. Five more expiries took 0.8 to 5.4 s, and are omitted because the script had mistaken active processors for standbys.
 
 With their own CPUs, one reflector also sent withdrawals at 1.3 and 2.2 s, for 13 sampled prefixes and for one. Those neighbors had been sent the expiry's withdrawal and then another route.
 The checker times such a second withdrawal too, so it can blame a correct router. It cannot tell that route from the expired one, and ignoring it would hide a route that returns.
@@ -103,24 +124,55 @@ and then all but the winner withdraw theirs. Each edge router programs and expor
 New attributes are logged only for the stable half of the table, so that column is doubled. The 62,000 duplicates of the verdict were a sample of the late ones. The loss sent about
 **190M**, against 50M real changes, and the router's return sent as many again. With 12 routers it was 660,000 for each customer of a client.
 
-The cause is in `rib.worker.commitItem`. A route is compared with its predecessor only if both have one source. When a reflector goes, the other's copy of the same path wins.
+A route was compared with its predecessor only if both had one source. When a reflector goes, the other's copy of the same path wins.
 It differs only in CLUSTER_LIST, which no external neighbor sees. But the source is new, so the router programs the entry on 8 cards, although its next hop stays,
 and sends it to every customer as an urgent change.
 
-| Redesign (reasoning, none built) | Cuts | Cost |
+| Redesign (reasoning; the first is [built](reflected-copies.md)) | Cuts | Cost |
 | --- | --- | --- |
 | **1. Identify an internal path by its next hop and attributes, without ORIGINATOR_ID and CLUSTER_LIST.** A change between two copies is then no change for external neighbors. | 80% of the exports of a power loss, and the second export of each change in a burst | The comparison must be made once, in selection. That of the publisher runs for each export policy, delays urgent changes, and gives up after 0.5 s. |
 | 2. The same in the FIB: an entry that both reflectors supply names their pair as its source. | The 8 writes for each of those prefixes | Stale marks and deadlines are kept by source, so an entry needs two. |
 | 3. Advertise the best external path, or ADD-PATH from the reflectors. | Two of a withdrawal's three waves, and the time without a route | More paths on every router, and each change of one is sent. |
 | 4. A standby that records exports only at a takeover | Up to half of the processors' time. In an expiry, a reflector's standby used over 0.9 times the CPU time of its active processor (measured). | A slower takeover, which is the product's purpose. |
 
-The first cuts most. None of them fits 30 routers' burst on 8 CPUs, since even one wave of it needs every router to program 8 cards and write to 27 neighbors.
+I expected the first to cut most. None of them fits 30 routers' burst on 8 CPUs, since even one wave of it needs every router to program 8 cards and write to 27 neighbors.
+
+## The profile
+
+A model profiled 12 routers through a cold start, a burst, an expiry and a power loss. Of 1,564 CPU seconds, no function has more than 4%.
+
+| Work | Share of the cold start | Share of a burst |
+| --- | --- | --- |
+| Selection, on both processors | 16% | 10% |
+| FIB updates on the cards, and in both processors' replicas | 19% | 7% |
+| Export, with the standby's record and the cards' relay | 13% | 14% |
+| Import, with compaction | 10% | 5% |
+| Garbage collection | 8% | 2% |
+| Fast paths: probes, BFD and heartbeats | 6% | 18% |
+| The lab's neighbors | 4% | 11% |
+
+The one plain waste was that each peer added the rejected prefixes of a large batch to its advertised set and removed them again, which took 1.2% (b298e35d; the gain was not measured by itself).
+A router takes 0.39 cores in a burst, and 120 on 32 cores could have 0.24. So no small change reaches that target.
+
+32 cores carry more than four times the routers of 8, because the burst's source and the lab count once, and each edge router has a smaller share of the best paths.
+With 64 routers and 250,000 prefixes, two simultaneous bursts left 13% to 20% of the machine idle at the worst.
+
+One run of the 12 with a grace period of 20 s violated P3. A reflector's power returned 20 s after its loss, so the lab dumped its cards 7 s into a cold start that took 35 s,
+and they lacked routes. The final dump was right. The checker applies the deadline of the loss to that cold start, and I did not change it.
 
 ## What to try next
 
 - The loss of an edge router leaves its prefixes without any route until the others advertise theirs, since they export only best paths. With 20 routers,
   some still had none 7 s after a missed deadline. Advertising the best external path would remove one round.
-- Select every prefix that has lost its path before the later waves, also if it has a backup.
 - A standby ranks above an active processor in steady routing (nice 11 against 15), and a takeover no higher than every other standby.
 - Export is unpaced for only 0.3 s after a takeover. On a saturated machine the markers reached the neighbors 0.1 to 1.8 s after the cards.
-- The first redesign [above](#the-work-for-each-change).
+- The second redesign [above](#the-work-for-each-change), and a selection that does not evaluate a copy's attributes again.
+- A reflector's paths can exceed the 256 classes of an Adj-RIB-In, and each of the others is evaluated at every selection. `show bgp summary` does that too while a next hop is down.
+
+## 64 routers at 1M prefixes
+
+`examples/backbone-64.yaml` ran once on `363adbaf`, alone on 32 vCPUs. It converged after 242 s. I stopped it at 750 s, in the wave of switchovers, and `lab check` judged that part.
+[The manual](../docs/scale.md#a-backbone) has the verdicts. The host withheld up to 39% of the CPU time, but measured stalls explain only 16 of the 48 late flows.
+The first false BFD failure came with 170 ms of steal time, and the first needless UPDATE and LSP followed within 2 s. I did not trace the others.
+
+No run on several machines followed, because 120 routers were to hold on one machine first.

@@ -36,3 +36,6 @@ building, 12 of ordinary jobs and 14 of jobs that bound the delay of probes. The
 
 The two runs of the expiry audit each hold 8 CPUs for 9 minutes, mostly waiting for grace periods of 40 s, and the race detector's jobs hold a group each however
 little they use it. Those are what to shorten next.
+
+At release 0.6.0 a run takes **31 minutes**: 1 of building, 14 of ordinary jobs and 15 of the others. Both phases keep all 8 groups reserved, so 20 minutes would need
+a third less reserved time. That means sharing CPUs among jobs that bound a delay, and I did not trade their reliability for it.

@@ -39,10 +39,32 @@ to collect garbage less often during transfers (about 6.5 core-seconds on both p
 | Instead: the standby's stream ends, and it returns with new tables (`b4a375a3`) | 6.8, 7.4, 9.2 | 6.6, 8.0, 10.5 | **Chosen** |
 
 - **The race** is confirmed. A standby was served only after the first selection, up to 1 s late. It then copied tables that were still arriving, followed them, overflowed and copied them again.
-- **The waiting paths** save about 1.6 core-s of selection and 1.0 on the cards (two profiles with them, one without), which is within the noise of the elapsed time. My first test
+- **The waiting paths** were [removed later](long-stage.md#the-delay-of-further-paths-made-updates-late). They save about 1.6 core-s of selection and 1.0 on the cards (two profiles with them, one without), which is within the noise of the elapsed time. My first test
   of saturation, that no core is free, seldom held: a long pass withholds credit, so the cores are free while 60 streams wait.
 - **Prefix IDs.** A standby that mirrors the FIB without importing numbers the prefixes in the order of the FIB batches, which are sorted by address. Copies pass that order on.
   A new standby then took 1.23 to 1.42 s against 1.01 to 1.26 s, in the runs whose host withheld no CPU time. I inferred the cause from the longer copy and selection. New tables removed the difference.
 - **The price.** No session is protected during those seconds, and the router is not `ready`. The first kill afterwards left 1,900 to 2,091 MiB, against 1,759 to 1,842. The third left the usual amount. That was not traced.
 
 The rest of the gap to 0.5.0 is not bisected. The cards apply FIB changes for 6 core-s against 4, and collections take 2.2 core-s. The last two tables can overflow during the copy, which then has a second round.
+
+## The peak of memory
+
+The second attempt raised the peak from about 2,000 MiB to 2,055 to 2,131, against a target of 2,048. A model sampled each process twice a second, and found two causes.
+
+- **The standby returned too early.** Import counted as saturated only while more transfers waited than there are cores. The last ones continued during the copy, so
+  the active processor and the cards each retained up to 12 MiB of each, in buffers that double. The cards also retained the FIB batches of the delayed selection.
+  The standby now waits for the End-of-RIB of every large transfer, for up to 1 s after the saturation.
+- **A card kept that memory as garbage.** It released garbage 0.5 s after the last large FIB batch, which precedes the standby's acknowledgements. A card allocates so little
+  afterwards that the next collection took two kills. It now also releases garbage after it has freed much of its journal or of a connection's input.
+
+Both were measured together, on a quiet guest with two routers at a time, six runs each, alternately, without probes or the checker. The first can only lower the peak
+of a saturated start, and the second only the memory afterwards.
+
+| `switchover --kills 1` | Before | After |
+| --- | --- | --- |
+| Peak, MiB | 2,023 to 2,186 | 1,732 to 1,842 |
+| The cards at the peak, MiB | 443 to 706 | 362 to 375 |
+| After the kill, MiB | 1,821 to 1,949 | 1,732 to 1,760 |
+| Cold start, s | 6.5 to 10.2 | 5.8 to 6.3 |
+| With `--partial-feeds 56`, which saturates nothing: peak, MiB | 822 to 918 | 807 to 857 |
+| The same after the kill | 810 to 847 | 807 to 838 |

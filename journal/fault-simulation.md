@@ -41,3 +41,16 @@ The seeds are those of the commit at which each was tried. The 100 schedules of 
 ## What it found
 
 One real bug, at seed 5,610. If the disks were full at the first boot, the startup config was never stored again, and no processor could ever be elected. The restart simulation found none.
+
+## Long runs
+
+The machines are VMs with 8 to 16 AMD EPYC cores for a run.
+
+| Run | Exercised | Result |
+| --- | --- | --- |
+| `TestSimulatedChassis`, 30,000 schedules | 84,000 elections, 575,000 acknowledged commits, 4,000 unknown outcomes, 165,000 disk rollbacks | No violation |
+| The two restart simulations, 100,000 schedules each, 74 s | 676,000 crashes, 81,000 of them during a recovery | No violation |
+| `TestSimulatedTakeovers`, 100,000 schedules | 466,000 takeovers of a protected session | No violation in the 99,964 that the simulation of release 0.4.0 judged |
+| `nsfr lab run examples/random-faults.yaml`, as root, 846 s | 1,000 faults on 12 routers, 1,609 continued and 1,579 retained sessions, 19,413 acknowledged commits | No violation. 0 of 1,724,022 probes lost, longest gap 29.8 ms. |
+
+The random faults are shorter than the grace period, so they do not exercise P5. [Their own entry](random-faults.md) lists every judged run.

@@ -1,7 +1,7 @@
 # Every run behind the figures of `274bef61`
 
 A model ran these on quiet 32-vCPU AMD EPYC guests, one guest for each section. The two commits alternated, each run had a random seed, and the checker judged each run of nsfr.
-No run was discarded. Memory is in MiB. [Performance](../docs/performance.md) has the summary.
+No run was discarded. Memory is in MiB. [The figures of release 0.6.0](figures-of-release-0.6.0.md) are later.
 
 ## Against `e1713764`
 

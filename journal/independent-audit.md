@@ -447,3 +447,75 @@ In `carrier-policy`, a card's status showed epoch 14, and its FIB then advanced 
 connection. Its vote and its answers to the successor already followed the fence, so no two processors programmed it. `cb6edbc` stores the view last, with a unit test that failed before.
 
 The same two runs at `07b9d88`, beside an hour of churn on the same CPUs, passed every scenario.
+
+## A backbone of deployed routers
+
+The audit covered one router with tunnel ports and eBGP, which is not what a carrier deploys. Another model, which wrote none of the router and read
+only its manual and the types of its API, added `-backbone` in `146e328f`.
+
+| Design | Verdict |
+| --- | --- |
+| Emulated IS-IS and iBGP neighbors around one router | Not built. It needs an IS-IS speaker, and shows nothing of how two routers react to each other. |
+| A new harness with its own checks | Not built. It would repeat the speakers and the checks. |
+| The same clients around three edges and two reflectors | Chosen. From outside, one AS looks like one router, so all twelve checks apply. The model of a cold start gained one step: an edge prefers its own path on a tie. |
+
+Packet sockets on the links between the routers see the hellos, the LSPs, the TCP flags and every eighth probe. So the five new checks need no report of a router.
+
+### Findings
+
+| Finding | Before the fix | Fix |
+| --- | --- | --- |
+| A reflector whose processors returned after its grace period attracted transit traffic with an empty FIB. Its neighbors listed the adjacency 200 to 300 ms before its new LSP had the overload bit, and its old LSP passed their two-way check. | 26, 268 and 659 probes between other routers were lost, in three of three small runs. | `8f64f175` |
+| At an edge's deadline for a dead reflector's routes, the cards moved them to the backup, a worse local exit, although the other reflector had the same path. | 408 and 4,023 probes left by the wrong neighbor, for 0.16 and 1.6 s, in two of three small runs. | `574fb221` |
+
+### Mistakes in the audit
+
+- After a loss of carrier, 47 probes were lost beyond the 50 ms. The kernel had reported it to the other router 0.83 s late, and BFD found the failure first.
+  Both ends of the veth pair had the same interface index, and Linux then treats the event as not urgent. With distinct indexes the scenario passed in all four runs.
+  The lead to follow: a physical device's loss of carrier may be delayed in the same way.
+- The first check of order accepted no older version at an edge that rejoins the backbone. Such an edge gets a route from one reflector, and then prefers the
+  other's copy, which can be older. BGP allows that, so the check now does.
+- A read after `nsfr drain` has a new revision with the previous request ID in its text. The check of commits first took that for a lost commit.
+- On four CPUs with a load average over 100, convergence took up to 40 s, and the audit's own BFD sender stalled. Those runs say nothing about time limits.
+- Four CPUs for the clients do not suffice for graceful restart at 60 x 1M on one router. The BFD sender stalled for 290 ms, the last End-of-RIB took 20 s, and
+  the neighbors had not read their tables after 5 s. That run failed, and was stopped.
+
+### Runs
+
+All had 8 CPUs for the routers and the clients together, on a machine whose other CPUs were busy.
+
+| Testbed | Mode | Size | Scenarios passed |
+| --- | --- | --- | --- |
+| One router | Nonstop routing | 60 x 500k, 20,000 changes/s | 13 of 13 |
+| Backbone | Nonstop routing | 24 x 200k, 10,000 changes/s | 27 of 28. The other was the late report of a lost carrier. |
+| Backbone | Graceful restart | 24 x 200k, 10,000 changes/s | 14 of 15. Before the other's fault, 15 probes were 52 to 55 ms late, and steal time proved a stall of only 22 ms. |
+| Backbone | Nonstop routing | 60 x 1M, 20,000 changes/s | 5 of 5. None of 2.4M probes was lost, and the longest delay was 24 ms. |
+| Backbone, after both fixes | Nonstop routing | 24 x 200k | 3 of 3, with `reflector-expiry`. The last withdrawal came 1.3 s after a deadline. |
+| Backbone, after both fixes | Graceful restart | 24 x 200k | 0 of 1 |
+| One router, on 3 of those CPUs | Graceful restart | 60 x 400k, 20,000 changes/s | 7 of 8 |
+
+The last two failures are open:
+
+- In `reflector-crash-at-neighbor-expiry`, a reflector restarts gracefully 0.1 s before an edge's deadline for two neighbors. That edge's neighbors got the
+  withdrawals within 2 s. Those of the other edges got them after 2.5 to 3.1 s, around the end of the reflector's recovery, which took 2.8 s.
+- In `overlapping-restarts`, the FIBs were final 4.8 s after the last End-of-RIB, but the router's own End-of-RIB took up to 7.7 s.
+
+### The repeat after the last fix
+
+I, a model, ran a selection of the scenarios at full size on `363adbaf`. [The manual](../docs/audit.md#results) has the totals. **Only one router with nonstop routing passed**, and nothing was fixed afterwards.
+The modes ran side by side, and one sample showed 9% steal time. Five routers shared the 8 CPUs of a backbone.
+
+| Run | Scenarios | Failure |
+| --- | --- | --- |
+| One router, graceful restart | `carrier-policy`, `hung-active`, `stale-checkpoint`, `overlapping-restarts` | The FIBs were final within 2.1 s, but neighbors lacked the router's End-of-RIB after 5 s. It came 9 to 14.5 s after the takeover. |
+| | `repeated-crashes` | 345 probes were up to 82 ms late. |
+| | `pause-before-expiry` | Forwarding ended 9 ms after the deadline, but withdrawals after 7.9 s. 43 probes were up to 65 ms late. |
+| Backbone, nonstop routing | `edge-drain-neighbors` | Changes took up to 8.7 s, and the FIBs 6.6 s. 61,750 changes of stable routes followed, which by their time are the drain's own. The tables were right after the next step. |
+| | `edge-upgrade` | Changes took up to 5.3 s in the logged cases, and 142 probes were late. |
+| | `reflector-crash-at-neighbor-expiry` | Withdrawals ended 3.9 s after the deadline, so that fault is not specific to graceful restart. 33 probes were late. |
+| | `reflector-withdrawals-in-flight`, `reflector-expiry`, `remote-edge-expiry` | 8 to 24 probes each were late. None took a wrong exit or was lost. |
+| Backbone, graceful restart | `edge-no-graceful-restart` | Some neighbors had not sent their tables after 30 s. That ended the run, so only four more scenarios ran, in a second one. |
+| | `edge-drain-neighbors` | 420 routes returned to an older version, 33 s after the crash. The final tables were right. This is untraced, and may be a lagging reflector's copy. |
+
+To tell a regression from the host, I ran three of these again while the other mode had a lighter load. They do not replace the failures. End-of-RIB came after 3.5 and 4.2 s in `kill-active` and
+`stale-checkpoint`, and with release 0.5.0 after 8.4 and 9.4 s, in one run each. The withdrawals of `pause-before-expiry` ended after 1.98 s, which leaves no slack.

@@ -39,6 +39,25 @@ The testers named here are models. A lead was seen once or found by reading. The
 | `next_hop_self: false`, the refusal of another state format, the fabric key and BFD's TTL check | No further bug, in few runs |
 | `scenarios/long/group-faults.yaml` fails. | On 8 CPUs it failed only P2, for [a real bug](bugs/trial-replays-withdrawn-routes.md). Its earlier failures of Forwarding and Advertisements, on 3 shared CPUs, did not recur. |
 
+## Simulator seeds with a verdict
+
+Each replays at the commit named. No check and no router code has changed for them.
+
+- **305456 at 82b545fd (`wrong-entry`): a checker error.** A restarting neighbor had resent its IPv6 routes without End-of-RIB. A graceful `clear` made them stale again under
+  the first deadline, since no further loss extends it. The switchover came 10 µs later and kept that deadline. The neighbor saw the close only after the switchover, so
+  `Model.Disconnect` took it for the takeover's, which gives resent routes a new deadline. In a trial where the `clear` reset `isHelped`, the whole seed passed.
+- **201395 at 0af009cb (`closed-connection`): a checker error.** A commit turned nonstop routing off while a card's connection awaited its successor. Without the setting,
+  `hasSuccessor` is false, so the card reset the connection 1 s after the config was applied. The session restarted gracefully, as configured. The check reads the setting only at
+  the crash. In a trial where such a commit permitted the late card's close, the whole seed passed.
+- **103875 at 4ff1403d (`retained-routes`): a checker error, about a real delay.** The neighbor's anchor was paused for 4 s at the loss of both processors. The check excuses that,
+  but `checkOutage` looks at the current anchor, and failed 70 ms after a successor had moved it. The delay itself is open: `startHandover` counts from when the card notices the loss,
+  so the card took its reset for a timely one and scheduled no revocation. The neighbor's timer ended 5.1 s after the cards' deadline, where promise 2 allows 2 s.
+  A fix would take the loss time from the deadline that the cards share.
+- **303355 at 82b545fd (`retained-routes`): a real limit of the router, and open.** No anchor of this neighbor failed or moved. A successor reset its connection 1.1 s before the deadline.
+  The neighbor dialed again, and another anchor, which was paused, got that connection on the [shared listener](anchors.md). The healthy anchor's revocation dials even a `passive`
+  neighbor, but this one does not listen. So it still had the routes 2 s after the deadline. It keeps them until a connection reaches a running card or its own timer ends.
+  The supervisor would kill the paused card after about 30 s.
+
 ## Leads without a verdict
 
 - Not tested: real systemd, networks of routers with 1M prefixes, and the fast path of builds other than amd64.
@@ -78,3 +97,12 @@ The testers named here are models. A lead was seen once or found by reading. The
   A trace also showed the cards' real-time threads waiting for the process's memory-map lock on their first touch of a receive buffer, which a starved thread can hold.
 - `relay.TestUrgentByteDoesNotStallTheConnection` stalled once under overload. Linux can answer a read at the urgent mark with EAGAIN while a signal is pending, and no new edge follows.
 - `scheduling.TestRouterPriorityIsRaisedOnlyByDefault` failed once, and then passed 1,500 runs. By reading, a thread that is being created inherits the old nice value before `/proc` lists it, so `forEachThread` can miss it.
+
+## From the last runs before release 0.6.0
+
+- **A processor crashed once in `runtime.newstack`**, in CI's small `bench upgrade`, when the upgrade restarted it as the standby. The test deleted the trace. I, a model, guessed that the runtime's
+  request to preempt had reached a thread just after it had detached. About 90 s of detaching in a loop, during constant collections and stops of the world, did not reproduce that.
+  The call graph has no recursion on that path either. 120 small and 20 full-size upgrades then had no crash.
+- **`bench upgrade` at full size had false BFD failures** on one and on two cards, in two of three runs at `0af009cb`, beside another benchmark. No probe was lost, and no log was kept.
+  Three runs of `00381d8b` had none, nor had those 20 upgrades, which used the same seeds on another guest.
+- `scenarios/backbone-small` once had probes that were 86 ms late, with no loss and no measured stall. I was running eight other labs on those CPUs at idle priority.

@@ -55,11 +55,10 @@ neighbor, 6 to 8 s for the median and 17 to 27 s for the last.
 
 The largest cost on both processors, about one core each, is the import policy. The benchmark's commit was meant to change one neighbor's, but all 60 share it, so it evaluates 72M paths. I left it so.
 
+[The visible failures](visible-failures.md#at-full-size) has what became of both, and of the standby's waits.
+
 ## Open
 
-- `CopyInstalled` waits for the running pass and the next, which delayed a new standby by 14 s.
-- It gives a deferred prefix no fingerprint. The next successor then programs and sends that prefix again, as an urgent change.
-- Nothing slows the reselector for the standby. An import commit writes about 20 MB of FIB batches, and a standby that is 9 MiB behind protects no session.
 - `AdoptPaths` selects everything that is dirty if a restarting neighbor's log is incomplete. That took 4 s once.
-- A commit that changes only exports still selects every prefix.
+- A commit that changes only exports still selects every prefix, although it keeps their filters.
 - While export commits come faster than a neighbor reads, some of the routes that it holds keep the attributes of an earlier policy. Withdrawals are not affected.

@@ -69,4 +69,23 @@ namespace tests did not show it. I, a model, found it by reading the cards' fenc
 connection now closes only its socket (78296bdb).
 
 The namespace test of the processors' machines also passed twice with eight cards and 60,000 routes in churn. The cost of TLS with a full
-table was not measured, and no test has used separate kernels or clocks.
+table was not measured.
+
+## On three kernels
+
+**Question.** Namespaces share one kernel, one clock and a network without delay. When the machine of the active processor is destroyed during a burst at
+60 x 1M, does a neighbor notice? Does a real network between the processors cause needless takeovers at a silence timeout of 30 ms? Only separate machines can
+answer that. The smallest setup is three: 8 cores for the cards and the audit's clients, and 4 for each processor. `TestMachineLoss` in `test/audit` runs it.
+
+**Answer.** No neighbor noticed. One run at `38bb4cc7` took 203 s on three virtual machines with a round trip of about 1 ms, with 60 dual-stack neighbors, 1M prefixes,
+20,000 changes/s and three config writers. Each destroyed machine came back with an empty disk while the load continued, and every check of the audit held.
+
+| Takeover | Without a processor | Takeover in all | Connections continued | Probes lost | Longest probe delay |
+| --- | --- | --- | --- | --- | --- |
+| The machine of processor 0 is destroyed | 30 ms | 61 ms | 60 of 60 | 0 of 3,864,720 | 11.8 ms |
+| The machine of processor 1 is destroyed | 30 ms | 80 ms | 60 of 60 | 0 of 2,960,910 | 9.5 ms |
+| **Needless**, after a silence of 37 ms | 30 ms | 76 ms | 60 of 60 | 0 of 357,300 | 5.7 ms |
+
+The two times are the router's own. The needless takeover came after under three minutes, so these machines miss the target of none in an hour. Whether the guest or its network had
+stalled is unknown. The router then raised its timeout to 120 ms, as designed. The test took that takeover for the third loss and ended, which I noticed only in `show redundancy`.
+It now requires the old processor to be silent, and otherwise waits for the next takeover.

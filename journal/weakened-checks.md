@@ -89,3 +89,24 @@ Another model checked these by reading.
 | `TestTransferWaitsForRoundInsteadOfOverflowing` | Its copy now makes progress, as the router requires, and a stall may cost 3 s instead of 15. That left the 15 s untested, so a test was added. A healthy copy of one neighbor that takes over 3 s can now leave a transfer unprotected. |
 | The handover's renamed failpoint | The same limits, but none holds both fast paths any more, or lies between the commit and the start of the successor's. A successor that fails in that start is now a crash of the card, where the old process went on before. |
 | Each card removes a loopback address | After a removal and a quick return of the address, a late card can remove it again, for up to 5 s. |
+
+# Checks that changed after `00381d8b`
+
+A model that had written none of these changes judged each by reading. `long_tests.txt`, `expected_failures.txt`, the lab's checker and `examples/backbone-120.yaml` have no changed rule.
+
+| Change | Verdict |
+| --- | --- |
+| `backbone-80.yaml` became `backbone-64.yaml` (`d1ccbfcf`) | **Weaker, and partly restored by `1a7a1a11`.** Its recovery bound had risen from 0.25 to 1 s after runs of 0.43 s, and a converged dump was gone. Both are back. It keeps fewer routers and probes, and another seed. |
+| The deployed benchmark's neighbors have a receive buffer of 256 KiB instead of 6 MB (`82f917a1`) | **Another workload.** The limits are the same and more of a backlog meets a takeover, but times no longer include seconds of unread input. Figures from before and after are not comparable. |
+| One BGP speaker for the black-box tests (`f3b8ef0a`) | As strict. The timers, buffers, OPENs and checks are the same, and every speaker now rejects an invalid header. |
+| The division of the RIB | As strict. 25 tests have new names, and a comparison of each function's tokens found no lost assertion or changed limit. |
+| `compileTagPolicy` has a second term (`0bc99d52`) | As strict. It keeps those commits off the new shortcut for communities, which has its own cases. |
+| `TestStandbyReturnsWithNewTablesAfterASaturatedColdStart` (`519d3751`) | The standby now waits up to 1 s longer on purpose. The tolerance is the same, in five cases instead of two. |
+| `TestImportWaitsForTheStandbyOnlyUntilTheTimeout` starts with a mirror (`ce7aba8a`) | The same assertions. Its old form fails, because an overflow before the first batch now delays no copy, which a new test requires. |
+| Two tests of delayed transfers are removed (`a6b6c0f0`) | The delay is removed too, and the remaining test forbids it. No test bounds the FIB changes of saturated transfers any more. |
+| A replaced neighbor without a session may have a new start time (`d45dc9d6`) | The test was wrong. It now requires the new time after every replacement, and no longer compares that neighbor's last error. |
+| The simulator's transit routers answer a request on its own link (`547d183d`) | The model was wrong: an acknowledgement on one link canceled a request on another. No check changed. |
+| The simulator accepts an UPDATE as evidence of a replaced entry (`0af009cb`) | It excuses more, but only what a sample of a card at that instant already excused. A test keeps the violation without either. |
+| The audit's checks cover a backbone | As strict for one router, where no new exception applies. A duplicated probe now fails too. |
+| The audit waits 3 minutes instead of 30 s for a backbone's cold start (`01ca4899`) | **Looser than its first version**, for that step only. No time is promised for it, and its comparison of tables already had 3 minutes. Steps with faults keep 30 s. |
+| The lab sends a throttled process SIGCONT from a thread of high priority (`f532855f`) | The fault was wrong: a stop lasted up to 36 ms longer than specified. It is milder by that much, with the same slices and limits. |

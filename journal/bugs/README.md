@@ -12,6 +12,7 @@ Design decisions have [their own index](../README.md).
 - [Socket buffers let a card's input log overflow while the router was ready](buffered-input-overflows-log.md)
 - [A burst of a neighbor without End-of-RIB counted as its table transfer](burst-counts-as-table-transfer.md)
 - [A quiet session stayed unprotected after a delayed handshake](delayed-handshake-stays-unprotected.md)
+- [A second takeover never sent a frozen route to a neighbor](frozen-route-never-sent.md)
 - [A card's fence was read as the neighbor's close](fence-read-as-close.md)
 - [A kill from outside could be blamed on an UPDATE](outside-kill-blamed-on-update.md)
 - [A standby that paused during its copy got a healthy neighbor reset](paused-copy-resets-neighbor.md)
@@ -51,6 +52,7 @@ Design decisions have [their own index](../README.md).
 - [IPv6 routes were swept while their neighbor was still sending IPv4](idle-sweep-during-other-family.md)
 - [A late replacement started the neighbors' restart timers late](late-close-by-replacement.md)
 - [Stale routes outlived their deadline under a starved processor](late-expiry-on-cards.md)
+- [A resumed card that read its backlog first kept a late deadline](backlog-hides-card-pause.md)
 - [A paused card moved the deadline and brought expired routes back](paused-card-moves-deadline.md)
 - [The FIB entries of a removed neighbor never expired](removed-source-never-expires.md)
 - [A card whose pause outlasted a neighbor's whole restart kept its routes](restart-within-card-pause.md)
@@ -263,6 +265,7 @@ Design decisions have [their own index](../README.md).
 - [The audit charged the hypervisor's stalls to the router](audit-charges-stalls-to-router.md)
 - [Five checks could pass a broken router](checks-pass-a-broken-router.md)
 - [The default CI omitted the audit's expiry scenarios](ci-omits-expiry-audit.md)
+- [The simulator took a replaced entry for a lost one](simulator-misses-replaced-entry.md)
 - [The documents contradicted each other](contradictory-documents.md)
 - [CI failed a correct router when the hypervisor delayed its probes](hypervisor-delays-probes-in-ci.md)
 - [lab check passed an aborted run](lab-check-of-aborted-run.md)

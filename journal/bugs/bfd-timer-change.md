@@ -17,3 +17,8 @@ outside a Poll sequence. Reading the sockets more often was rejected, because it
 
 **Tests.** `bfd.TestJoiningAnotherGroupDoesNotDelayTheNextPacket`, `bfd.TestShorterIntervalOfTheNeighborCountsAfterItsPollSequence`,
 and the black-box tests `TestMultiplierCommitKeepsBFDUp` and `TestNeighborMayShortenBFDInterval`.
+
+**The test was wrong.** It failed once in CI at 8% steal time. It blamed the router for any failure, although a detection time of 45 ms also ends when FRR is stalled that long,
+and the log cannot tell which happened. It now captures the link. Only a round in which FRR was silent for the whole detection time, outside a Poll sequence, is repeated, and at most ten.
+With the fix reverted it fails in round 3, and with FRR stopped for 70 ms six times it repeats two rounds and passes.
+A reviewer, a model, found that my first version also accepted a silence that the router had outlasted. It no longer does.
