@@ -64,7 +64,7 @@ func startCarrier(t *testing.T) (c *carrier, checkCaptures []func()) {
 		c.addSession(2, client, true)
 	}
 	checkCaptures = []func(){c.namespaces[4].CaptureISIS("link1", 1), c.frr.CaptureISIS("link3", 3)}
-	c.startFRR(2, map[int]int{2: 1, 3: 0}, 1, 3, 4)
+	c.startFRR(map[int]int{2: 1, 3: 0}, 1, 3, 4)
 	c.frrSpeakers = append(c.frrSpeakers, c.frr)
 	c.addSite(11, 1, "bird")
 	c.addSite(12, 1, "frr")

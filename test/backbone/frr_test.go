@@ -12,8 +12,9 @@ import (
 	"nsfr/test/testbed"
 )
 
-// startFRR runs FRR as router number, and as the reflector of clients. sides has its end of each link.
-func (a *area) startFRR(number int, sides map[int]int, clients ...int) {
+// startFRR runs FRR as router 2, and as the reflector of clients. sides has its end of each link.
+func (a *area) startFRR(sides map[int]int, clients ...int) {
+	const number = 2
 	const families = " ip router isis 1\n ipv6 router isis 1\n"
 	frr, interfaces, neighbors := a.namespaces[number], "interface lo\n"+families+" isis passive\n", ""
 	frr.EnableForwarding()

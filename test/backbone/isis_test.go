@@ -377,7 +377,7 @@ func TestFRRInTheAreaNoticesNoTakeover(t *testing.T) {
 	a.addSession(2, 1, true)
 	a.addSession(2, 3, true)
 	frr := a.namespaces[2]
-	a.startFRR(2, map[int]int{1: 1, 2: 0}, 1, 3)
+	a.startFRR(map[int]int{1: 1, 2: 0}, 1, 3)
 	a.start(1, 3)
 	waitForBFD := func() {
 		testbed.WaitForResult(a.routers[1], "BFD with FRR's link-local address is Up", isLinkLocalBFDUp, "show", "bfd")

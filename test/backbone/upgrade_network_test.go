@@ -110,7 +110,7 @@ func connectUpgradeNetwork(t *testing.T, burstRouteCount int) *upgradeNetwork {
 	n.frr = n.namespaces[2]
 	n.addLink(1, 2, 10)
 	n.addSession(2, 1, true)
-	n.startFRR(2, map[int]int{1: 1}, 1)
+	n.startFRR(map[int]int{1: 1}, 1)
 	n.frrSpeakers = append(n.frrSpeakers, n.frr)
 	n.addSite(11, 1, "bird")
 	n.addSite(12, 1, "frr")

@@ -47,7 +47,8 @@ func runTableResentWithNoExport(t *testing.T, losesProcessors bool) {
 	})
 	source.sendMessage(resentTable)
 	if !pollCondition(20*time.Second, func() bool { return receiver.countRoutesFrom(source.index) == 0 }) {
-		t.Errorf("20 s after their source has resent them with no-export, the receiver has %d of %d routes, expected 0", receiver.countRoutesFrom(source.index), prefixCount)
+		t.Errorf("20 s after their source has resent them with no-export, the receiver has %d of %d routes, expected 0",
+			receiver.countRoutesFrom(source.index), prefixCount)
 	}
 }
 
@@ -65,7 +66,8 @@ func runManyUnsentWithdrawals(t *testing.T, withdrawalCount int) {
 	}
 	const stableCount = 300_000
 	r := newRouter(t, true, 120*time.Second, stableCount+withdrawalCount)
-	stable, withdrawing, receiver := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
+	stable, withdrawing := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1})
+	receiver := r.addSpeaker(speakerOptions{card: 2})
 	stable.addStableRoutes(withdrawalCount, stableCount, 1)
 	withdrawing.addStableRoutes(0, withdrawalCount, 1)
 	r.startConverged()
@@ -83,6 +85,7 @@ func runManyUnsentWithdrawals(t *testing.T, withdrawalCount int) {
 	time.Sleep(2 * time.Second)
 	receiver.readPauseCount.Add(-1)
 	if !pollCondition(15*time.Second, func() bool { return receiver.countRoutesFrom(withdrawing.index) == 0 }) {
-		t.Errorf("15 s after it has resumed reading, the receiver has %d of the %d withdrawn routes, expected 0", receiver.countRoutesFrom(withdrawing.index), withdrawalCount)
+		t.Errorf("15 s after it has resumed reading, the receiver has %d of the %d withdrawn routes, expected 0",
+			receiver.countRoutesFrom(withdrawing.index), withdrawalCount)
 	}
 }

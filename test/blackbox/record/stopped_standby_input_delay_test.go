@@ -17,7 +17,8 @@ func runSmallBurstBesideBacklog(t *testing.T, stopsStandby bool) {
 	}
 	const quietCount, busyCount = 6000, 80_000
 	r := newRouter(t, true, 120*time.Second, quietCount+busyCount)
-	quiet, busy, receiver := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1}), r.addSpeaker(speakerOptions{card: 2})
+	quiet, busy := r.addSpeaker(speakerOptions{card: 0}), r.addSpeaker(speakerOptions{card: 1})
+	receiver := r.addSpeaker(speakerOptions{card: 2})
 	quiet.addStableRoutes(0, quietCount, 1)
 	r.startConverged()
 	// The lock suppresses the KEEPALIVE of each second. With the hold time of 90 s, one is due only every 30 s.
@@ -36,7 +37,8 @@ func runSmallBurstBesideBacklog(t *testing.T, stopsStandby bool) {
 			time.Sleep(50 * time.Millisecond)
 		}
 	}
-	if delay := measureDelay(10*time.Second, func() bool { return receiver.countRoutesFrom(quiet.index) == 0 }); delay > 400*time.Millisecond {
+	delay := measureDelay(10*time.Second, func() bool { return receiver.countRoutesFrom(quiet.index) == 0 })
+	if delay > 400*time.Millisecond {
 		t.Errorf("the last withdrawal took %v, expected at most 400 ms", delay)
 	}
 }

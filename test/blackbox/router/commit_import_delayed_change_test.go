@@ -73,6 +73,7 @@ func runPathChangeAfterCommit(t *testing.T, changesImport bool) {
 	}
 	t.Logf("the longest delay is %v", maxDelay)
 	if lateCount > 0 {
-		t.Errorf("%d of %d changed paths took over %v to reach the receiver, and the last one took %v", lateCount, changedCount, delayLimit, maxDelay)
+		t.Errorf("%d of %d changed paths took over %v to reach the receiver, and the last one took %v",
+			lateCount, changedCount, delayLimit, maxDelay)
 	}
 }
