@@ -27,14 +27,17 @@ func (p *plan) addError(err error) { p.err = errors.Join(p.err, err) }
 
 func (p *plan) runCommand(arguments ...string) { p.addError(jobs.RunCommand(arguments...)) }
 
+// withCgo is the default of a machine with a C compiler. The race detector needs it.
+const withCgo = "CGO_ENABLED=1"
+
 // compileTests fills the build cache for "go test" with arguments, and runs no test.
-func (p *plan) compileTests(arguments ...string) {
-	p.runCommand(slices.Concat([]string{"go", "test", "-exec", "true"}, arguments)...)
+func (p *plan) compileTests(cgoSetting string, arguments ...string) {
+	p.runCommand(slices.Concat([]string{"env", cgoSetting, "go", "test", "-exec", "true"}, arguments)...)
 }
 
 // newGoTest returns a job of "go test" with CPUs of its own, since the tests of one package can use every CPU.
-func newGoTest(name string, cpuCount int, arguments ...string) jobs.Job {
-	arguments = slices.Concat([]string{"go", "test", "-count=1"}, arguments)
+func newGoTest(name string, cpuCount int, cgoSetting string, arguments ...string) jobs.Job {
+	arguments = slices.Concat([]string{"env", cgoSetting, "go", "test", "-count=1"}, arguments)
 	return jobs.Job{Name: name, Arguments: arguments, CPUCount: cpuCount, IsExclusive: true}
 }
 
@@ -56,7 +59,7 @@ func (p *plan) addBlackBoxTests(isSelected func(suite.Test) bool) {
 // addScenarios adds the files that match the patterns in both recovery modes, and some also without the standby's tables.
 func (p *plan) addScenarios(cpuCount int, patterns ...string) {
 	binaryPath := filepath.Join(p.outputDirectory, "nsfr")
-	p.runCommand("go", "build", "-tags", "failpoints", "-o", binaryPath, "./cmd/nsfr")
+	p.runCommand("env", jobs.WithoutCgo, "go", "build", "-tags", "failpoints", "-o", binaryPath, "./cmd/nsfr")
 	withoutTables, err := os.ReadFile("scenarios/without-tables.txt")
 	p.addError(err)
 	addJob := func(path, variant string, isNonstop bool, environment ...string) {

@@ -38,8 +38,8 @@ func runLinters(p *plan) {
 // planUnit adds the README's test command. With a package for each CPU, threads would wait for
 // longer than the 1 s heartbeat timeout of the routers that other tests run.
 func planUnit(p *plan) {
-	p.compileTests("./...")
-	p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("unit", wideCPUCount, "-p=3", "./..."))
+	p.compileTests(withCgo, "./...")
+	p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("unit", wideCPUCount, withCgo, "-p=3", "./..."))
 }
 
 // The tests of these packages take minutes with the race detector, so several jobs divide them by name.
@@ -49,25 +49,25 @@ var (
 )
 
 func planRace(p *plan) {
-	p.compileTests("-race", "./...")
+	p.compileTests(withCgo, "-race", "./...")
 	for _, directory := range p.listTestedPackages() {
 		arguments := []string{"-race", "-timeout=30m", "./" + directory}
 		if !slices.Contains(slowRacePackages, directory) {
-			p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("race/"+directory, narrowCPUCount, arguments...))
+			p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("race/"+directory, narrowCPUCount, withCgo, arguments...))
 			continue
 		}
 		for index, selection := range raceSelections {
 			name := fmt.Sprintf("race/%s/%d", directory, index+1)
-			p.ordinaryJobs = append(p.ordinaryJobs, newGoTest(name, narrowCPUCount, append(arguments, selection)...))
+			p.ordinaryJobs = append(p.ordinaryJobs, newGoTest(name, narrowCPUCount, withCgo, append(arguments, selection)...))
 		}
 	}
 }
 
 func planInterop(p *plan) {
-	for _, directory := range []string{"test/interop", "test/backbone", "test/manual", "internal/lab/bench"} {
+	for _, directory := range []string{"test/interop", "test/manual", "internal/lab/bench"} {
 		arguments := []string{"-tags=interop", "-timeout=20m", "./" + directory}
-		p.compileTests(arguments...)
-		p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("interop/"+directory, wideCPUCount, arguments...))
+		p.compileTests(jobs.WithoutCgo, arguments...)
+		p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("interop/"+directory, wideCPUCount, jobs.WithoutCgo, arguments...))
 	}
 }
 
@@ -92,10 +92,10 @@ var smallAuditFlags = []string{"-neighbors=16", "-prefixes=50000", "-churn=5000"
 
 // addAudits adds one job for each recovery mode.
 func (p *plan) addAudits(name string, cpuCount int, flags ...string) {
-	p.compileTests("-tags=audit", "./test/audit")
+	p.compileTests(jobs.WithoutCgo, "-tags=audit", "./test/audit")
 	for mode, isNonstop := range map[string]bool{"nonstop": true, "graceful": false} {
 		arguments := append([]string{"-tags=audit", "./test/audit", fmt.Sprintf("-nonstop-routing=%t", isNonstop)}, flags...)
-		p.probeJobs = append(p.probeJobs, newGoTest(name+"/"+mode, cpuCount, arguments...))
+		p.probeJobs = append(p.probeJobs, newGoTest(name+"/"+mode, cpuCount, jobs.WithoutCgo, arguments...))
 	}
 }
 
@@ -108,8 +108,8 @@ func planExpiry(p *plan) {
 
 func planEndToEnd(p *plan) {
 	for directory, tag := range map[string]string{"test/commands": "endtoend", "test/lab": "endtoend", "internal/lab/report": "browser"} {
-		p.compileTests("-tags="+tag, "./"+directory)
-		p.probeJobs = append(p.probeJobs, newGoTest("endtoend/"+directory, wideCPUCount, "-tags="+tag, "./"+directory))
+		p.compileTests(jobs.WithoutCgo, "-tags="+tag, "./"+directory)
+		p.probeJobs = append(p.probeJobs, newGoTest("endtoend/"+directory, wideCPUCount, jobs.WithoutCgo, "-tags="+tag, "./"+directory))
 	}
 }
 

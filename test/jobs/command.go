@@ -13,3 +13,7 @@ func RunCommand(arguments ...string) error {
 	}
 	return nil
 }
+
+// WithoutCgo is the environment setting with which the Makefile builds the router.
+// With cgo the C library would create its threads, stacks and signal handlers.
+const WithoutCgo = "CGO_ENABLED=0"

@@ -26,6 +26,8 @@ type Runner struct {
 	counts map[Outcome]int
 	// failures has the name of each failed job, with an excerpt of its output.
 	failures []string
+	// notableLines has the report's line of each job that has stalled or passed unexpectedly.
+	notableLines []string
 }
 
 type result struct {
@@ -121,6 +123,9 @@ func (r *Runner) report(finished result) {
 		r.failures = append(r.failures, name+getExcerpt(finished.output))
 		fmt.Printf("%s\n", finished.output[max(0, len(finished.output)-failureLogBytes):])
 	}
+	if verdict.Outcome == Stalled || verdict.Outcome == PassedUnexpectedly {
+		r.notableLines = append(r.notableLines, strings.TrimSpace(line))
+	}
 	if verdict.Outcome == Stalled {
 		fmt.Println(strings.TrimPrefix(getExcerpt(finished.output), "\n"))
 	}
@@ -135,6 +140,9 @@ func (r *Runner) report(finished result) {
 // Summarize prints the totals of all calls of Run, and returns an error that names the failed jobs.
 // It removes LogDirectory unless a job has failed or NSFR_KEEP_LOGS is set.
 func (r *Runner) Summarize() error {
+	for _, line := range r.notableLines {
+		fmt.Println(line)
+	}
 	fmt.Printf("%d passed, %d failed, %d skipped\n", r.counts[Passed]+r.counts[PassedUnexpectedly], r.counts[Failed], r.counts[Skipped])
 	if count := r.counts[FailedAsExpected]; count > 0 {
 		fmt.Printf("%d failed as expected\n", count)

@@ -16,7 +16,7 @@ import (
 	"nsfr/internal/supervisor"
 )
 
-// BinaryPath is that of the nsfr binary under test, once Main has built it.
+// BinaryPath is that of the nsfr binary under test, once Main has built it or copied the file that NSFR_BINARY names.
 var BinaryPath string
 
 // Main is the body of a TestMain.
@@ -40,8 +40,12 @@ func buildAndRun(m *testing.M) error {
 		return err
 	}
 	BinaryPath = filepath.Join(directory, "nsfr")
-	if output, err := exec.Command("go", "build", "-o", BinaryPath, "nsfr/cmd/nsfr").CombinedOutput(); err != nil {
-		return fmt.Errorf("build nsfr: %w\n%s", err, output)
+	command := exec.Command("go", "build", "-o", BinaryPath, "nsfr/cmd/nsfr")
+	if builtPath := os.Getenv("NSFR_BINARY"); builtPath != "" {
+		command = exec.Command("install", builtPath, BinaryPath)
+	}
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w\n%s", command, err, output)
 	}
 	m.Run()
 	return nil

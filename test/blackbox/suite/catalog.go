@@ -1,4 +1,4 @@
-// Package suite lists the black-box tests, and builds the jobs that run them.
+// Package suite lists the black-box tests and those of test/backbone, and builds the jobs that run them.
 package suite
 
 import (
@@ -15,6 +15,7 @@ import (
 // The paths are relative to the project's root, which is the working directory.
 const (
 	rootDirectory        = "test/blackbox"
+	backboneDirectory    = "test/backbone"
 	expectedFailuresPath = rootDirectory + "/expected_failures.txt"
 	longTestsPath        = rootDirectory + "/long_tests.txt"
 )
@@ -43,14 +44,14 @@ var testFunctionPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(\w+ \*testing
 
 // Test is one test function.
 type Test struct {
-	Kind              Kind
-	packageName, name string
-	cpuCount          int
-	isExclusive       bool
-	isExpectedToFail  bool
+	Kind             Kind
+	directory, name  string
+	cpuCount         int
+	isExclusive      bool
+	isExpectedToFail bool
 }
 
-func (test Test) String() string { return test.packageName + "/" + test.name }
+func (test Test) String() string { return filepath.Base(test.directory) + "/" + test.name }
 
 // ListTests returns the tests for which isSelected reports true.
 func ListTests(isSelected func(Test) bool) ([]Test, error) {
@@ -58,14 +59,18 @@ func ListTests(isSelected func(Test) bool) ([]Test, error) {
 	if err != nil {
 		return nil, err
 	}
+	backbonePaths, err := filepath.Glob(backboneDirectory + "/*_test.go")
+	if err != nil {
+		return nil, err
+	}
 	var tests []Test
-	for _, path := range paths {
+	for _, path := range slices.Concat(paths, backbonePaths) {
 		source, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
 		for _, match := range testFunctionPattern.FindAllStringSubmatch(string(source), -1) {
-			test := Test{packageName: filepath.Base(filepath.Dir(path)), name: match[1], cpuCount: jobs.GroupSize}
+			test := Test{directory: filepath.Dir(path), name: match[1], cpuCount: jobs.GroupSize}
 			test.isExclusive = exclusiveSourcePattern.Match(source)
 			if threeCPUFilePattern.MatchString(path) {
 				test.cpuCount = 3

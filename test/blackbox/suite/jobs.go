@@ -13,7 +13,9 @@ import (
 )
 
 // releaseCommits has the commit of the binary that each environment variable of the upgrade tests names.
-var releaseCommits = map[string]string{"NSFR_OLD_BINARY": "01f17d4", "NSFR_PREVIOUS_BINARY": "bc31373", "NSFR_LAST_BINARY": "1e3181e"}
+var releaseCommits = map[string]string{
+	"NSFR_OLD_BINARY": "01f17d4", "NSFR_PREVIOUS_BINARY": "bc31373", "NSFR_LAST_BINARY": "1e3181e", "NSFR_PROTOCOL_4_BINARY": "00381d8b",
+}
 
 // buildTags has the tags of the checkout's build that each environment variable names.
 var buildTags = map[string]string{"NSFR_BINARY": "", "NSFR_FAILPOINTS_BINARY": "failpoints"}
@@ -30,7 +32,7 @@ const fuseDevicePath = "/dev/fuse"
 
 // BuildJobs builds the packages of tests in outputDirectory, and each router binary that no environment variable names.
 func BuildJobs(tests []Test, outputDirectory string) ([]jobs.Job, error) {
-	environment := slices.Concat(defaultEnvironment, os.Environ())
+	environment := slices.Concat(defaultEnvironment, os.Environ(), []string{jobs.WithoutCgo})
 	var builds errgroup.Group
 	provideBinary := func(variable string, buildBinary func(path string) error) {
 		if os.Getenv(variable) == "" {
@@ -41,7 +43,7 @@ func BuildJobs(tests []Test, outputDirectory string) ([]jobs.Job, error) {
 	}
 	for variable, tags := range buildTags {
 		provideBinary(variable, func(path string) error {
-			return jobs.RunCommand("go", "build", "-tags="+tags, "-o", path, "./cmd/nsfr")
+			return jobs.RunCommand("env", jobs.WithoutCgo, "go", "build", "-tags="+tags, "-o", path, "./cmd/nsfr")
 		})
 	}
 	var missingRequirements []string
@@ -58,28 +60,32 @@ func BuildJobs(tests []Test, outputDirectory string) ([]jobs.Job, error) {
 	var testJobs []jobs.Job
 	isBuilt := map[string]bool{}
 	for _, test := range tests {
-		path := filepath.Join(outputDirectory, test.packageName)
+		path := filepath.Join(outputDirectory, filepath.Base(test.directory))
 		if !isBuilt[path] {
 			isBuilt[path] = true
 			builds.Go(func() error {
-				return jobs.RunCommand("go", "test", "-c", "-tags", "blackbox", "-o", path, "./"+rootDirectory+"/"+test.packageName)
+				return jobs.RunCommand("env", jobs.WithoutCgo, "go", "test", "-c", "-tags=blackbox,interop", "-o", path, "./"+test.directory)
 			})
 		}
-		testJobs = append(testJobs, jobs.Job{
+		job := jobs.Job{
 			Name:      test.String(),
 			Arguments: []string{"sh", "-c", namespaceSetup, "sh", path, "-test.v", "-test.timeout=15m", "-test.run=^" + test.name + "$"},
 			Directory: outputDirectory, Environment: environment, CPUCount: test.cpuCount, IsExclusive: test.isExclusive,
 			Judge: func(output []byte, exitError error) jobs.Verdict {
 				return test.judge(output, exitError, missingRequirements)
 			},
-		})
+		}
+		if test.directory == backboneDirectory { // These tests read the examples, and some run many networks in parallel.
+			job.Directory, job.BusyCPUCount = backboneDirectory, 2*jobs.GroupSize
+		}
+		testJobs = append(testJobs, job)
 	}
 	return testJobs, builds.Wait()
 }
 
 func buildRelease(commit, path string) error {
 	const script = `mkdir "$1.source" && git archive "$0" | tar -x -C "$1.source" && go build -C "$1.source" -trimpath -o "$1" ./cmd/nsfr`
-	return jobs.RunCommand("sh", "-c", script, commit, path)
+	return jobs.RunCommand("env", jobs.WithoutCgo, "sh", "-c", script, commit, path)
 }
 
 // judge fails a skipped test, unless its output names one of missingRequirements: a device or an earlier release's variable.
