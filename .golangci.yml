@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [audit, blackbox, interop, browser, endtoend]
+  build-tags: [audit, blackbox, interop, browser, endtoend, preemption]
 linters:
   default: standard
   enable: [bodyclose, errorlint, gocognit, misspell, nilerr, revive, unconvert, unparam]

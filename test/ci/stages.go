@@ -31,7 +31,7 @@ func runLinters(p *plan) {
 	if jobs.RunCommand("git", "cat-file", "-e", lineLengthBase) == nil {
 		p.runCommand("bin/golangci-lint", "run", "--enable-only", "lll", "--new-from-rev", lineLengthBase)
 	}
-	p.runCommand("go", "vet", "-tags", "audit,blackbox,browser,endtoend,interop", "./...")
+	p.runCommand("go", "vet", "-tags", "audit,blackbox,browser,endtoend,interop,preemption", "./...")
 	p.runCommand("env", "GOARCH=arm64", "go", "vet", "./...")
 }
 
@@ -40,6 +40,9 @@ func runLinters(p *plan) {
 func planUnit(p *plan) {
 	p.compileTests(withCgo, "./...")
 	p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("unit", wideCPUCount, withCgo, "-p=3", "./..."))
+	preemption := []string{"-tags=preemption", "-ldflags=-checklinkname=0", "-run=Preemption", "./internal/platform/fastpath"}
+	p.compileTests(jobs.WithoutCgo, preemption...)
+	p.ordinaryJobs = append(p.ordinaryJobs, newGoTest("unit/preemption", narrowCPUCount, jobs.WithoutCgo, preemption...))
 }
 
 // The tests of these packages take minutes with the race detector, so several jobs divide them by name.
