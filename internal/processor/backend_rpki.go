@@ -7,6 +7,7 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/tcp"
 	"nsfr/internal/processor/rpki"
 	"nsfr/internal/wire/route"
 )
@@ -16,14 +17,23 @@ const serviceRPKI fabric.Service = "rpki"
 
 // startRPKI loads the stored records, which the first RIB needs.
 func (p *processor) startRPKI(ctx context.Context, stateDirectory string) {
-	p.rpki = rpki.NewService(rpki.Options{StateDirectory: stateDirectory, Logger: p.logger, Dial: new(net.Dialer).DialContext})
+	dial := func(ctx context.Context, cache netip.AddrPort) (net.Conn, error) {
+		return tcp.Dial(ctx, new(net.Dialer), netip.AddrPort{}, cache)
+	}
+	p.rpki = rpki.NewService(rpki.Options{StateDirectory: stateDirectory, Logger: p.logger, Dial: dial})
 	p.rpki.StartStorage(ctx)
-	p.endpoint.Handle(serviceRPKI, func(connection net.Conn, _ fabric.Member) { p.rpki.ServeStandby(connection) })
 }
+
+// serveRPKI is the handler of serviceRPKI.
+func (p *processor) serveRPKI(connection net.Conn, _ fabric.Member) { p.rpki.ServeStandby(connection) }
 
 // followRPKI precedes the copy of the paths, whose classes depend on the records.
 func (p *processor) followRPKI(ctx context.Context, epoch fabric.Epoch) {
-	p.rpki.StartStandby(ctx, func(ctx context.Context) (net.Conn, error) { return p.endpoint.Dial(ctx, epoch.Holder(), serviceRPKI) })
+	dial := func(ctx context.Context) (net.Conn, error) { return p.endpoint.Dial(ctx, epoch.Holder(), serviceRPKI) }
+	waitForRecords := p.rpki.StartStandby(ctx, dial)
+	if current := p.compiled.Load(); current != nil && len(current.RPKI.Caches) > 0 {
+		waitForRecords()
+	}
 }
 
 func (p *processor) GetRPKI(context.Context) (api.RPKIStatus, error) {

@@ -1,6 +1,7 @@
 package processor
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -64,5 +65,5 @@ func (p *processor) checkSwitchover() error {
 	if !active.takeover.hasEnded() {
 		return errors.New("recovery from the previous switchover is in progress")
 	}
-	return p.checkSupervisor()
+	return cmp.Or(p.rpki.CheckStandby(), p.checkSupervisor())
 }

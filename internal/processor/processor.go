@@ -198,6 +198,7 @@ func run(ctx context.Context, options Options, threads heartbeatThreads, serve f
 	defer p.node.Watch("import or export", stepTimeout, p.getStepProgress)()
 	endpoint.Handle(fabric.ServiceRelay, p.acceptRelay)
 	endpoint.Handle(fabric.ServiceReplication, p.node.CloseWithPeerProcess(p.serveStandby))
+	endpoint.Handle(serviceRPKI, p.node.CloseWithPeerProcess(p.serveRPKI))
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.waitForExit(ctx, options.Shutdown) })
@@ -260,7 +261,6 @@ func (p *processor) applyRevision(revision configstore.Config) {
 	}
 	compiled.inheritImportRevision(p.compiled.Load())
 	p.compiled.Store(&compiled)
-	p.rpki.Configure(compiled.RPKI.Caches)
 	p.management.publish(&compiled)
 	if active := p.active.Load(); active != nil {
 		active.applyConfig(compiled)

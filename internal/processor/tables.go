@@ -11,6 +11,7 @@ import (
 	"nsfr/internal/platform/scheduling"
 	"nsfr/internal/processor/replication"
 	"nsfr/internal/processor/rib"
+	"nsfr/internal/processor/rpki"
 )
 
 // tables is a RIB with the layout that it runs. A standby's tables become those
@@ -40,23 +41,12 @@ func (t *tables) setLayout(next *layout, ports []rib.Port) (err error) {
 		return nil
 	}
 	localRoutes := listLocalRoutes(next.listRoutes(), next.listPorts())
-	t.rib.Commit(func(tx *rib.Transaction) {
-		for address, routes := range t.routes {
-			if !next.keepsNeighbor(t.layout, address) {
-				tx.RemoveNeighbor(routes)
-				delete(t.routes, address)
-			}
-		}
-		tx.SetSettings(next.getRIBSettings())
-		tx.SetPorts(ports)
-		for index := range next.config.Neighbors {
-			if configured := t.getRIBConfig(next, &next.config.Neighbors[index]); t.routes[configured.Address] == nil {
-				t.routes[configured.Address] = tx.AddNeighbor(configured)
-			} else {
-				tx.Reconfigure(t.routes[configured.Address], configured)
-			}
-		}
-		err = tx.SetLocalRoutes(localRoutes)
+	t.processor.rpki.Configure(next.config.RPKI.Caches, func(records *rpki.Table) {
+		t.rib.Commit(func(tx *rib.Transaction) {
+			tx.SetRecords(records)
+			t.editRules(tx, next, ports)
+			err = tx.SetLocalRoutes(localRoutes)
+		})
 	})
 	if t.layout != nil && t.rib.IsStandby() {
 		t.earlierLayouts[t.layout.config.revision] = t.layout
@@ -67,6 +57,25 @@ func (t *tables) setLayout(next *layout, ports []rib.Port) (err error) {
 		return fmt.Errorf("install the local routes: %w", err)
 	}
 	return nil
+}
+
+// editRules gives tx the settings, ports and neighbors of next.
+func (t *tables) editRules(tx *rib.Transaction, next *layout, ports []rib.Port) {
+	for address, routes := range t.routes {
+		if !next.keepsNeighbor(t.layout, address) {
+			tx.RemoveNeighbor(routes)
+			delete(t.routes, address)
+		}
+	}
+	tx.SetSettings(next.getRIBSettings())
+	tx.SetPorts(ports)
+	for index := range next.config.Neighbors {
+		if configured := t.getRIBConfig(next, &next.config.Neighbors[index]); t.routes[configured.Address] == nil {
+			t.routes[configured.Address] = tx.AddNeighbor(configured)
+		} else {
+			tx.Reconfigure(t.routes[configured.Address], configured)
+		}
+	}
 }
 
 func (t *tables) getRIBConfig(current *layout, configured *config.Neighbor) rib.NeighborConfig {

@@ -52,33 +52,50 @@ func (in *adjRIBIn) classifyPaths(
 	return in.classifyRun(evaluator, setID, set, listMasks, cells)
 }
 
-// SetRecords replaces the RPKI records. Like Commit, it evaluates no policy.
+// SetRecords replaces the RPKI records. Like Commit, it evaluates no policy. It must not overlap another change of the records.
 func (r *RIB) SetRecords(records *rpki.Table) {
-	r.rpkiMutex.Lock()
-	defer r.rpkiMutex.Unlock()
+	findChanges := r.compareRecords(records)
+	if findChanges == nil {
+		return
+	}
+	if r.tables[route.IPv4].index.Len()+r.tables[route.IPv6].index.Len() > 0 {
+		findChanges() // It takes no lock here, and the empty tables of a new RIB do not need it.
+	}
+	r.runBetweenBatches(func() { r.replaceRecords(records, findChanges) })
+}
+
+// SetRecords is RIB.SetRecords as a part of the commit. It precedes the other changes.
+func (tx *Transaction) SetRecords(records *rpki.Table) {
+	if findChanges := tx.rib.compareRecords(records); findChanges != nil {
+		tx.rib.replaceRecords(records, findChanges)
+	}
+}
+
+// compareRecords returns a function that finds the prefixes of the changed records. If there
+// are none it returns nil, and adopts records so that the previous table can be freed.
+func (r *RIB) compareRecords(records *rpki.Table) (findChanges func() *prefixtree.Tree[struct{}]) {
 	previous := r.tables[route.IPv4].policies.Origins.GetRecords()
 	if previous.GetDigest() == records.GetDigest() {
 		for _, t := range r.tables {
 			t.policies.Origins.SetRecords(records)
 		}
-		return
+		return nil
 	}
-	findChanges := sync.OnceValue(func() *prefixtree.Tree[struct{}] { return new(records.FindChanges(previous)) })
-	if r.tables[route.IPv4].index.Len()+r.tables[route.IPv6].index.Len() > 0 {
-		findChanges() // It takes no lock here, and the empty tables of a new RIB do not need it.
+	return sync.OnceValue(func() *prefixtree.Tree[struct{}] { return new(records.FindChanges(previous)) })
+}
+
+// replaceRecords needs the selection lock.
+func (r *RIB) replaceRecords(records *rpki.Table, findChanges func() *prefixtree.Tree[struct{}]) {
+	r.exporter.PausePublication()
+	defer r.exporter.ResumePublication()
+	r.recordLock.Lock()
+	defer r.recordLock.Unlock()
+	r.access.Lock()
+	defer r.access.Unlock()
+	for _, t := range r.tables {
+		t.policies.Origins.SetRecords(records)
+		t.revalidatePaths(t.findPrefixes(func(prefix route.Prefix) bool { return findChanges().HasCovering(prefix) }))
 	}
-	r.runBetweenBatches(func() {
-		r.exporter.PausePublication()
-		defer r.exporter.ResumePublication()
-		r.recordLock.Lock()
-		defer r.recordLock.Unlock()
-		r.access.Lock()
-		defer r.access.Unlock()
-		for _, t := range r.tables {
-			t.policies.Origins.SetRecords(records)
-			t.revalidatePaths(t.findPrefixes(func(prefix route.Prefix) bool { return findChanges().HasCovering(prefix) }))
-		}
-	})
 }
 
 // findPrefixes returns the assigned IDs whose prefix is a match, in ascending order. The caller holds the access lock.

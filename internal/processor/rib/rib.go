@@ -45,8 +45,6 @@ type RIB struct {
 
 	// configuration serializes changes of settings, ports, neighbors and streams.
 	configuration sync.Mutex
-	// rpkiMutex serializes SetRecords.
-	rpkiMutex sync.Mutex
 	// recordLock is held shared to read the records of a Loc-RIB without the selection lock, and exclusively to free them.
 	recordLock sync.RWMutex
 	// access is held shared by every other user of prefix IDs or pool memory,

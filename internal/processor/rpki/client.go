@@ -128,7 +128,7 @@ func (c *client) recordFailure(err error) {
 func (c *client) runConnection(ctx context.Context) error {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	socket, err := c.service.dial(dialContext, "tcp", c.cache.String())
+	socket, err := c.service.dial(dialContext, c.cache)
 	if err != nil {
 		return err
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,11 +22,12 @@ import (
 const FileName = "rpki-records"
 
 const (
-	// distributionTimeout bounds how long a stopped standby or a hung disk delays new records.
-	distributionTimeout = 500 * time.Millisecond
-	// firstCopyTimeout bounds how long a new standby waits for the records before it copies the paths.
-	firstCopyTimeout = 5 * time.Second
-	redialInterval   = 50 * time.Millisecond
+	// fileTimeout bounds how long a hung disk delays new records.
+	fileTimeout = 500 * time.Millisecond
+	// copyTimeout bounds the wait of either processor for a copy to the standby. It exceeds the time that
+	// maxRecordCount records take, and a pause after which the standby could still take over.
+	copyTimeout    = 5 * time.Second
+	redialInterval = 50 * time.Millisecond
 )
 
 // The active processor sends each snapshot whole, and the standby acknowledges it once its own routes follow it.
@@ -35,22 +38,38 @@ const (
 
 // sink is the file or a standby. Service.mutex guards it.
 type sink struct {
-	held *snapshot
+	held      *snapshot
+	isStandby bool
 }
 
-// distribute returns once every sink holds next, or after distributionTimeout.
+// distribute returns once every sink holds next or has exceeded its timeout.
 func (s *Service) distribute(ctx context.Context, next *snapshot) {
 	s.edit(func() { s.latest = next })
-	ctx, cancel := context.WithTimeout(ctx, distributionTimeout)
-	defer cancel()
-	s.waitUntil(ctx, func() bool {
-		for registered := range s.sinks {
-			if registered.held != next {
-				return false
-			}
-		}
-		return true
-	})
+	waitForSinks := func(isStandby bool, timeout time.Duration) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		s.waitUntil(ctx, func() bool {
+			return !s.hasSink(func(fed *sink) bool { return fed.isStandby == isStandby && fed.held != next })
+		})
+	}
+	waitForSinks(false, fileTimeout)
+	waitForSinks(true, copyTimeout)
+}
+
+// hasSink needs the mutex.
+func (s *Service) hasSink(isMatch func(*sink) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.sinks)), isMatch)
+}
+
+// CheckStandby returns an error while a takeover could return routes to older records.
+func (s *Service) CheckStandby() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.current.Load()
+	if len(s.caches) == 0 || s.hasSink(func(fed *sink) bool { return fed.isStandby && (fed.held == current || fed.held == s.latest) }) {
+		return nil
+	}
+	return errors.New("the standby does not have the current RPKI records yet")
 }
 
 // feedSink passes the latest snapshot to write whenever the sink lacks it, until ctx ends or write fails.
@@ -124,7 +143,7 @@ func (s *Service) ServeStandby(connection net.Conn) {
 			acknowledged.Notify()
 		}
 	}()
-	err := s.feedSink(ctx, new(sink), func(data []byte) error {
+	err := s.feedSink(ctx, &sink{isStandby: true}, func(data []byte) error {
 		if err := fabric.WriteFrame(connection, frameSnapshot, data); err != nil {
 			return err
 		}
@@ -137,29 +156,22 @@ func (s *Service) ServeStandby(connection net.Conn) {
 	s.logger.Debug("the copy of the RPKI records to the standby ended", "reason", err)
 }
 
-// StartStandby follows the active processor, to which dial connects, until ctx ends. If caches are configured,
-// it returns once it has that processor's records, so that no standby is ready without them.
-func (s *Service) StartStandby(ctx context.Context, dial func(context.Context) (net.Conn, error)) {
+// StartStandby follows the active processor, to which dial connects, until ctx ends.
+// The returned function waits for that processor's records, for at most copyTimeout.
+func (s *Service) StartStandby(ctx context.Context, dial func(context.Context) (net.Conn, error)) (waitForRecords func()) {
 	received := make(chan struct{})
 	go s.followActive(ctx, dial, sync.OnceFunc(func() { close(received) }))
-	if len(s.getCaches()) == 0 {
-		return
-	}
-	select {
-	case <-received:
-	case <-time.After(firstCopyTimeout):
-		s.logger.Warn("the active processor has not sent its RPKI records", "timeout", firstCopyTimeout)
-	case <-ctx.Done():
+	return func() {
+		select {
+		case <-received:
+		case <-time.After(copyTimeout):
+			s.logger.Warn("the active processor has not sent its RPKI records", "timeout", copyTimeout)
+		case <-ctx.Done():
+		}
 	}
 }
 
 func (s *Service) followActive(ctx context.Context, dial func(context.Context) (net.Conn, error), onReceived func()) {
-	if len(s.getCaches()) == 0 {
-		s.prune(ctx)
-	}
-	if !s.waitUntil(ctx, func() bool { return len(s.caches) > 0 }) {
-		return
-	}
 	for {
 		connection, err := dial(ctx)
 		if err == nil {

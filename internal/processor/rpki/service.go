@@ -21,21 +21,23 @@ type Options struct {
 	StateDirectory string
 	Logger         *slog.Logger
 	// Dial connects to a cache.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	Dial func(ctx context.Context, cache netip.AddrPort) (net.Conn, error)
 }
 
 // Service holds the records of one processor in either role. It is safe for concurrent use.
 type Service struct {
 	path   string
 	logger *slog.Logger
-	dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	dial   func(ctx context.Context, cache netip.AddrPort) (net.Conn, error)
 
 	// updateSemaphore serializes the replacements of current, from their computation on.
 	updateSemaphore chan struct{}
-	// applyMutex guards apply, and is held while current is replaced and passed to that.
+	// applyMutex guards apply. It is held from each change of current or caches until the RIB has the resulting table.
 	applyMutex sync.Mutex
 	apply      func(*Table)
 	current    atomic.Pointer[snapshot]
+	// applied has those records of current that belong to caches.
+	applied atomic.Pointer[Table]
 
 	// mutex guards the remaining fields. changed is closed and replaced after each change of caches, latest or sinks.
 	mutex   sync.Mutex
@@ -57,6 +59,7 @@ func NewService(options Options) *Service {
 	}
 	s.latest = s.loadFile()
 	s.current.Store(s.latest)
+	s.applied.Store(new(Table))
 	return s
 }
 
@@ -86,11 +89,15 @@ func (s *Service) waitUntil(ctx context.Context, isDone func() bool) bool {
 	}
 }
 
-// Configure sets the caches of the committed config. It does not block.
-func (s *Service) Configure(caches []netip.AddrPort) {
+// Configure sets the caches of a revision. commit must give the attached RIB the table and that revision's policies in one step.
+func (s *Service) Configure(caches []netip.AddrPort, commit func(*Table)) {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
 	if !slices.Equal(caches, s.getCaches()) {
 		s.edit(func() { s.caches = caches })
+		s.applied.Store(s.current.Load().selectRecords(caches).table)
 	}
+	commit(s.GetTable())
 }
 
 func (s *Service) getCaches() []netip.AddrPort {
@@ -108,7 +115,7 @@ func (s *Service) Attach(apply func(*Table)) {
 }
 
 // GetTable returns the records that routes follow.
-func (s *Service) GetTable() *Table { return s.current.Load().table }
+func (s *Service) GetTable() *Table { return s.applied.Load() }
 
 // update replaces the snapshot with the result of compute, unless the role that ctx stands for has ended.
 func (s *Service) update(ctx context.Context, compute func(*snapshot) (*snapshot, error)) error {
@@ -130,7 +137,8 @@ func (s *Service) update(ctx context.Context, compute func(*snapshot) (*snapshot
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
 	s.current.Store(next)
-	s.apply(next.table)
+	s.applied.Store(next.selectRecords(s.getCaches()).table)
+	s.apply(s.GetTable())
 	return nil
 }
 
@@ -147,7 +155,7 @@ func (s *Service) applyResponse(ctx context.Context, received *response) error {
 // prune returns the next time at which records expire, or the zero time.
 func (s *Service) prune(ctx context.Context) (expiryTime time.Time) {
 	_ = s.update(ctx, func(current *snapshot) (*snapshot, error) { // It fails only when ctx has ended.
-		next := current.prune(s.getCaches(), time.Now())
+		next := current.removeExpired(time.Now()).selectRecords(s.getCaches())
 		for slot, version := range current.slots {
 			if next.slots[slot] != version {
 				s.logger.Warn("the records of an RPKI cache have expired or are no longer configured", "cache", version.Cache)

@@ -44,10 +44,10 @@ func (n *testNetwork) getListener(address string) chan net.Conn {
 }
 
 // dial times out unless the test accepts.
-func (n *testNetwork) dial(ctx context.Context, _, address string) (net.Conn, error) {
+func (n *testNetwork) dial(ctx context.Context, cache netip.AddrPort) (net.Conn, error) {
 	local, remote := net.Pipe()
 	select {
-	case n.getListener(address) <- remote:
+	case n.getListener(cache.String()) <- remote:
 		return local, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -70,7 +70,7 @@ func (n *testNetwork) startProcessor(directory string, caches ...netip.AddrPort)
 	p.Service = NewService(Options{StateDirectory: directory, Logger: slog.New(slog.DiscardHandler), Dial: n.dial})
 	p.ctx, p.kill = context.WithCancel(n.t.Context())
 	p.StartStorage(p.ctx)
-	p.Configure(caches)
+	p.configure(caches)
 	var last *Table
 	p.Attach(func(table *Table) {
 		if last == nil || table.digest != last.digest {
@@ -79,6 +79,8 @@ func (n *testNetwork) startProcessor(directory string, caches ...netip.AddrPort)
 	})
 	return p
 }
+
+func (p *testProcessor) configure(caches []netip.AddrPort) { p.Configure(caches, p.apply) }
 
 func (p *testProcessor) activate() *testProcessor {
 	recovered := make(chan struct{})
@@ -95,7 +97,7 @@ func (p *testProcessor) follow(active *testProcessor) (stop func()) {
 		local, remote := net.Pipe()
 		go active.ServeStandby(remote)
 		return local, nil
-	})
+	})()
 	return cancel
 }
 
@@ -287,13 +289,13 @@ func TestCachesAreUnitedAndReplacedWithoutAGap(t *testing.T) {
 		second.respond(2, 3)
 		first.notify().respond(-2)
 		p.assertOrigins(1, 2, 3)
-		p.Configure(cacheAddresses[:1])
+		p.configure(cacheAddresses[:1])
 		p.assertOrigins(1)
-		p.Configure(cacheAddresses[1:])
+		p.configure(cacheAddresses[1:])
 		replacement := n.accept(1)
 		p.assertOrigins(1)
 		replacement.respond(2, 3)
-		p.Configure(nil)
+		p.configure(nil)
 		p.assertHistory(0, 2, 3, 1, 2, 0)
 	})
 }
@@ -343,10 +345,51 @@ func TestRecordsReachTheStandbyAndTheFileBeforeTheRoutes(t *testing.T) {
 		go active.ServeStandby(stopped)
 		cache.notify().respond(2)
 		active.assertOrigins(1)
-		time.Sleep(distributionTimeout)
+		time.Sleep(copyTimeout)
 		active.assertOrigins(1, 2)
 		if actual := fmt.Sprint(observed); actual != "[[0 0 0 0] [1 1 1 1] [2 1 2 1]]" {
 			n.t.Errorf("the records of the routes, the standby and both files numbered %s", actual)
+		}
+	})
+}
+
+func TestStandbyIsReadyOnlyWithTheRecordsOfTheRoutes(t *testing.T) {
+	runWithNetwork(t, func(n *testNetwork) {
+		active, standby := n.startProcessor(n.t.TempDir(), cacheAddresses[0]).activate(), n.startProcessor(n.t.TempDir(), cacheAddresses[0])
+		assertState := func(isReady bool, origins ...uint32) {
+			n.t.Helper()
+			active.assertOrigins(origins...)
+			if err := active.CheckStandby(); (err == nil) != isReady {
+				n.t.Fatalf("the check of the standby returns %v, expected readiness %t", err, isReady)
+			}
+		}
+		cache := n.accept(0).respond(1)
+		assertState(false, 1)
+		standby.follow(active)
+		assertState(true, 1)
+
+		standby.updateSemaphore <- struct{}{} // The standby is paused.
+		cache.notify().respond(2)
+		time.Sleep(copyTimeout - time.Millisecond)
+		assertState(true, 1)
+		time.Sleep(time.Millisecond)
+		assertState(false, 1, 2)
+		<-standby.updateSemaphore
+		assertState(true, 1, 2)
+		standby.assertOrigins(1, 2)
+	})
+}
+
+func TestRemovedCacheLeavesTheRoutesOnlyWithItsRevision(t *testing.T) {
+	runWithNetwork(t, func(n *testNetwork) {
+		p := n.startProcessor(n.t.TempDir(), cacheAddresses...).activate()
+		n.accept(0).respond(1)
+		n.accept(1).respond(2, 3)
+		var committed Digest
+		p.Configure(cacheAddresses[:1], func(table *Table) { committed = table.digest })
+		p.assertOrigins(1)
+		if committed != p.GetTable().digest {
+			n.t.Errorf("the commit had the records %x, expected %x", committed, p.GetTable().digest)
 		}
 	})
 }

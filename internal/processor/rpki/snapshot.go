@@ -78,10 +78,9 @@ func (s *snapshot) removeSlots(isRemoved func(*Version) bool) *snapshot {
 	return &next
 }
 
-// prune removes the expired records. Those of a cache that the config has replaced stay until one of
-// caches has records, so that a commit does not turn every route into not-found meanwhile.
-func (s *snapshot) prune(caches []netip.AddrPort, now time.Time) *snapshot {
-	s = s.removeExpired(now)
+// selectRecords returns the records that belong to a config with caches. Those of a cache that it has replaced
+// stay until one of caches has records, so that a commit does not turn every route into not-found meanwhile.
+func (s *snapshot) selectRecords(caches []netip.AddrPort) *snapshot {
 	if len(caches) > 0 && !slices.ContainsFunc(caches, func(cache netip.AddrPort) bool { return s.findSlot(cache) >= 0 }) {
 		return s
 	}

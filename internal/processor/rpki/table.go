@@ -7,9 +7,11 @@
 // The records of all caches form one immutable Table, and each remembers which caches have it. A cache's
 // records stay until it replaces them or they expire, whatever happens to its connection or to a processor.
 //
-// The invariant is that no route follows records which the standby and the file lack, unless one of those
-// has exceeded distributionTimeout. A successor therefore selects what its predecessor has installed,
-// also if both processors have been lost.
+// There are two invariants:
+//
+//   - A RIB has the records of the caches of the revision whose policies it runs. Configure changes both in one step.
+//   - No route follows records which the standby and the file lack, unless one of those has exceeded its timeout.
+//     CheckStandby then fails until the standby has them. A successor therefore selects what its predecessor has installed.
 package rpki
 
 import (
