@@ -61,13 +61,23 @@ type Session struct {
 	RejectedImports, RejectedExports Set
 	// RejectedSources holds the neighbors whose routes the export policy rejects.
 	RejectedSources Set
+	// RejectsInvalid is set if the import policy rejects RPKI-invalid routes.
+	RejectsInvalid bool
 }
 
 // IsEnabled reports whether the session can stay established.
 func (s *Session) IsEnabled() bool { return !s.IsRemoved && !s.IsPortDisabled && !s.IsLimited }
 
-// Config is one revision.
+// RPKI holds the records that belong to a revision.
+type RPKI struct {
+	HasCache bool
+	// InvalidClasses holds the classes in which every route is RPKI-invalid.
+	InvalidClasses Set
+}
+
+// Config is one revision with its RPKI records.
 type Config struct {
+	RPKI
 	NonstopRouting bool
 	Sessions       []Session
 }
@@ -86,7 +96,12 @@ type Route struct {
 
 func (c *Config) accepts(source, prefix int, path Path) bool {
 	session := &c.Sessions[source]
-	return path.Exists() && session.IsEnabled() && session.HasFamily(GetFamily(prefix)) && !session.RejectedImports.Has(GetClass(prefix))
+	return path.Exists() && session.IsEnabled() && session.HasFamily(GetFamily(prefix)) && !c.rejectsImport(source, prefix)
+}
+
+func (c *Config) rejectsImport(source, prefix int) bool {
+	session, class := &c.Sessions[source], GetClass(prefix)
+	return session.RejectedImports.Has(class) || session.RejectsInvalid && c.InvalidClasses.Has(class)
 }
 
 // getRank is higher for a better path.

@@ -79,7 +79,7 @@ func (q *query) isUsable(config *Config, source int, st *state) bool {
 	session := &config.Sessions[source]
 	// A commit counts the routes before it takes effect, so one that arrives meanwhile lasts until the session is reset.
 	isWithinLimit := !session.IsLimited || st.sentAt > q.horizon
-	return isWithinLimit && q.isUsableWithoutPolicy(config, source, st) && !session.RejectedImports.Has(GetClass(q.prefix))
+	return isWithinLimit && q.isUsableWithoutPolicy(config, source, st) && !config.rejectsImport(source, q.prefix)
 }
 
 func (q *query) isUsableWithoutPolicy(config *Config, source int, st *state) bool {

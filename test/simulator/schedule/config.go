@@ -59,6 +59,7 @@ type configState struct {
 	// isCommitting is set until the outcome of a commit is known. There is one at a time.
 	isCommitting    bool
 	switchoverCount int
+	cache           cache
 	lastTag         uint16
 	requestCount    int
 }
@@ -67,8 +68,10 @@ func (s *schedule) setUpConfig() {
 	s.config = model.Config{NonstopRouting: s.drawChance(0.6), Sessions: make([]model.Session, s.neighborCount)}
 	for index := range s.config.Sessions {
 		s.config.Sessions[index] = model.Session{Settings: model.Settings{HoldSeconds: 180}, LocalPreference: 100}
+		s.config.Sessions[index].RejectsInvalid = s.drawChance(0.5)
 		s.neighbors = append(s.neighbors, s.newNeighbor(index))
 	}
+	s.config.HasCache = s.drawChance(0.4)
 	s.changePolicies(&s.config)
 	s.trace("config %+v", s.config)
 	s.model = model.New(s.config, s.prefixCount, s.gracePeriod, s.getTime)
@@ -77,6 +80,7 @@ func (s *schedule) setUpConfig() {
 func (s *schedule) formatConfig(config *model.Config) string {
 	var text, neighbors, policies strings.Builder
 	fmt.Fprintf(&text, "as: 64500\nrouter_id: 192.0.2.1\nchassis: {card_count: %d}\n", cardCount)
+	text.WriteString(formatCaches(config))
 	fmt.Fprintf(&text, "bgp: {nonstop_routing: %t, grace_period: %s}\nports:\n", config.NonstopRouting, s.gracePeriod)
 	s.writeIGPPorts(&text)
 	for index, session := range config.Sessions {
@@ -133,6 +137,9 @@ func writePolicies(text *strings.Builder, index int, session *model.Session) {
 		}
 	}
 	fmt.Fprintf(text, "  in-%d:\n  - {match: {prefix_list: padding}, action: reject}\n", index)
+	if session.RejectsInvalid {
+		text.WriteString("  - {match: {rpki: invalid}, action: reject}\n")
+	}
 	writeRejections(session.RejectedImports, "prefix_list: class-%d")
 	fmt.Fprintf(text, "  - {set: {local_preference: %d, add_communities: ['%d:%d']}, action: accept}\n  out-%d:\n",
 		session.LocalPreference, tagCommunity, session.ImportTag, index)

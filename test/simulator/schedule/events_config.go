@@ -64,6 +64,7 @@ func (s *schedule) changePolicies(config *model.Config) {
 		session := &config.Sessions[index]
 		if s.drawChance(importRate) {
 			session.RejectedImports, session.LocalPreference = s.drawSet(model.ClassCount), drawOne(s, 90, 100, 110)
+			session.RejectsInvalid = s.drawChance(0.5)
 			if s.drawChance(tagRate) {
 				session.ImportTag = s.lastTag
 			}
@@ -112,5 +113,7 @@ func (s *schedule) rollBack() bool {
 	if len(s.history) == 0 {
 		return false
 	}
-	return s.commitAndWait(drawOne(s, s.history[len(s.history)-1], drawOne(s, s.history...)), 0)
+	next := drawOne(s, s.history[len(s.history)-1], drawOne(s, s.history...))
+	next.RPKI = s.config.RPKI // The model has no state for a cache whose records are still on their way.
+	return s.commitAndWait(next, 0)
 }
