@@ -11,7 +11,7 @@ import (
 // runRecoveryByFormerStandby adds a record that makes every route invalid, and stops the cache. The active
 // processor then dies, and the other one starts from its disk. With missesRecord it was down when the record came.
 func runRecoveryByFormerStandby(t *testing.T, missesRecord bool) {
-	const otherAS = 64999
+	const otherAS = 64998
 	r := newRouter(t)
 	cache := r.addScriptedCache()
 	source, observer := r.addSpeaker(64501, speakerOptions{}), r.addSpeaker(64502, speakerOptions{})

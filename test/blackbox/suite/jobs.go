@@ -64,7 +64,8 @@ func BuildJobs(tests []Test, outputDirectory string) ([]jobs.Job, error) {
 		if !isBuilt[path] {
 			isBuilt[path] = true
 			builds.Go(func() error {
-				return jobs.RunCommand("env", jobs.WithoutCgo, "go", "test", "-c", "-tags=blackbox,interop", "-o", path, "./"+test.directory)
+				return jobs.RunCommand("env", jobs.WithoutCgo, "go", "test", "-c", "-tags=blackbox,interop",
+					"-o", path, "./"+test.directory)
 			})
 		}
 		job := jobs.Job{
