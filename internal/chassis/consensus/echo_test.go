@@ -33,3 +33,39 @@ func TestOnlyAProcessorThatReadsLateAndIsNotBusyIsStarved(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPunctualProcessorThatIsNotBusyFinishesItsWork(t *testing.T) {
+	const inputTime = 4 * time.Second
+	isEverySecond := func(elapsed time.Duration) bool { return elapsed%time.Second == 0 }
+	isBefore := func(end time.Duration) func(time.Duration) bool {
+		return func(elapsed time.Duration) bool { return elapsed < end }
+	}
+	always, never := isBefore(time.Hour), isBefore(0)
+	for name, test := range map[string]struct {
+		// The argument of both is the time since the input.
+		reads, isBusy func(elapsed time.Duration) bool
+		expected      bool
+	}{
+		"punctual":                 {always, never, true},
+		"busy, and then idle":      {always, isBefore(5 * time.Second), true},
+		"starved from the input":   {never, never, false},
+		"starved after two echoes": {isBefore(2 * HeartbeatInterval), never, false},
+		"starved with rare echoes": {isEverySecond, never, false},
+		"busy, and then starved":   {isBefore(6 * time.Second), isBefore(5 * time.Second), false},
+		"busy":                     {always, isEverySecond, false},
+	} {
+		card := New(fabric.CardMember(0), 3, 1, Record{})
+		card.Connect(0)
+		message := Message{State: State{Role: RoleActive, Record: Record{Epoch: fabric.Epoch{Counter: 1}}}, Echo: Stamp{Incarnation: 1}}
+		for now := HeartbeatInterval; now < inputTime+10*time.Second; now += HeartbeatInterval {
+			card.Advance(now)
+			if now < inputTime || test.reads(now-inputTime) {
+				message.Stamp.Time, message.Echo.Time, message.Busy = now, now, now >= inputTime && test.isBusy(now-inputTime)
+			}
+			card.Receive(0, &message)
+		}
+		if idleTime := card.GetIdleTime(); idleTime == 0 || idleTime >= inputTime != test.expected {
+			t.Errorf("%s: GetIdleTime returned %s for input at %s", name, idleTime, inputTime)
+		}
+	}
+}

@@ -76,6 +76,8 @@ type peer struct {
 	echoTime time.Duration
 	// busyDeadline is the time up to which its latest message shows that it gets CPU time.
 	busyDeadline time.Duration
+	// idleStartTime is the time since which it has been active, punctual and not busy.
+	idleStartTime time.Duration
 
 	heard    bool // An event has arrived since the last Advance.
 	replyDue bool
@@ -115,10 +117,7 @@ type Machine struct {
 	outbox     []Envelope
 	// standbyTimeout is the argument of SetStandbyTimeout.
 	standbyTimeout time.Duration
-	// starvation is the argument of ReportStarvation, and preemptedEpoch is set by Preempt.
-	starvation     Starvation
-	preemptedEpoch fabric.Epoch
-	isBusy         bool
+	preemption     preemptionState
 
 	learning learningState
 	election electionState
@@ -176,7 +175,7 @@ func (m *Machine) Receive(from fabric.Member, message *Message) {
 		m.cause = message.Cause
 	}
 	if message.Stamp.Time > sender.stamp.Time {
-		sender.busyDeadline = m.getBusyDeadline(message)
+		m.recordLoad(sender, message)
 	}
 	sender.State, sender.stamp, sender.vacancy = message.State, message.Stamp, message.Vacancy
 	sender.reachable, sender.heard, m.handover.returnDeadlines[from] = true, true, 0
@@ -335,7 +334,7 @@ func (m *Machine) collectMessages(heartbeatDue bool) []Envelope {
 			peer.replyDue = false
 			m.outbox = append(m.outbox, Envelope{To: member, Message: Message{
 				State: state, Stamp: Stamp{Incarnation: m.incarnation, Time: m.lastStampTime},
-				Echo: peer.stamp, ReplyRequested: peer.echoTime < m.roundTime, Vacancy: m.getVacancy(), Busy: m.isBusy,
+				Echo: peer.stamp, ReplyRequested: peer.echoTime < m.roundTime, Vacancy: m.getVacancy(), Busy: m.preemption.isBusy,
 			}})
 		}
 	}
@@ -348,7 +347,7 @@ func (m *Machine) GetState() State {
 		Record: m.record, Health: m.health, Role: m.role, Cause: m.cause, DiskFailed: m.diskFailed, Unbound: m.isUnbound(),
 		EpochDurable: m.durable.Epoch == m.record.Epoch, VersionDurable: m.durable.Version == m.record.Version,
 		HasIncumbent: m.hasIncumbent(), Reachable: m.getReachable() | m.getReturning(), Claim: m.election.claim,
-		StandbyTimeout: m.standbyTimeout, Starvation: m.starvation, Preempts: m.preempts(), Suspicion: m.silence.suspicion,
+		StandbyTimeout: m.standbyTimeout, Starvation: m.preemption.starvation, Preempts: m.preempts(), Suspicion: m.silence.suspicion,
 	}
 	if m.role == RoleActive {
 		state.SilenceTimeout = m.silence.timeout

@@ -42,6 +42,22 @@ func TestSimulatedPreemptionNeedsAMajorityAndWork(t *testing.T) {
 	})
 }
 
+// An echo in a rare time slice interrupts the reports of all cards.
+func TestSimulatedPreemptionOutlastsTheReports(t *testing.T) {
+	simulation.RunSchedules(t, func(s *simulation.Scheduler) {
+		c, active, standby := startElectedChassis(s)
+		c.starveProcess(active)
+		c.reportStarvation(consensus.StarvationWithWork)
+		c.RunFor(2 * consensus.HeartbeatTimeout)
+		c.preempt(standby)
+		c.reportStarvation(consensus.StarvationNone)
+		c.RunFor(consensus.HeartbeatTimeout / 2)
+		if state := standby.process.machine.GetState(); state.Role != consensus.RoleActive {
+			c.ReportViolation("the standby has the state %+v, expected the active role", state)
+		}
+	})
+}
+
 // TestSimulatedChassisWithPreemptions is TestSimulatedChassis with preemptions among the faults.
 func TestSimulatedChassisWithPreemptions(t *testing.T) {
 	simulation.RunSchedules(t, func(s *simulation.Scheduler) {

@@ -48,8 +48,8 @@ type Options struct {
 	// OnStall, if set, replaces the exit of a process with stalled work: see Node.Watch.
 	OnStall func(error)
 	// JudgeStarvation, if set on a card, is polled without the node's lock while the active processor
-	// has lacked CPU time since startTime. It does not return consensus.StarvationNone.
-	JudgeStarvation func(startTime time.Time) consensus.Starvation
+	// has lacked CPU time since startTime. It has finished the work from before idleTime. The result is not consensus.StarvationNone.
+	JudgeStarvation func(startTime, idleTime time.Time) consensus.Starvation
 
 	// The remaining fields apply to processors only.
 

@@ -14,7 +14,7 @@ import (
 // A processor that cannot work yields to one that can. It cannot be asked to, so the cards
 // report its starvation, and the standby measures its own CPU time and then preempts it.
 const (
-	starvationPollInterval, shortagePause = 100 * time.Millisecond, 2 * time.Second
+	starvationPollInterval = 100 * time.Millisecond
 	// A processor that uses 1/busyDivisor of a CPU is busy, and not starved.
 	busyDivisor = 20
 	// For probeDuration, the standby alternates between probeCPUTime of work and probeSleepTime. Each round may
@@ -32,20 +32,24 @@ func (n *Node) reportStarvation() {
 	}
 }
 
-// reportShortage returns once the processor has been punctual for shortagePause, or is replaced. Work
-// that has arrived since the start counts until then, since a short time slice does not finish it.
+// reportShortage returns once the processor has been punctual for consensus.ShortagePause, or is replaced.
+// While it is punctual, the card reports only an objection to its replacement.
 func (n *Node) reportShortage() {
 	var startTime time.Time
 	epoch, isCurrent := n.GetView().Epoch, true
-	for lateTime := time.Now(); isCurrent && time.Since(lateTime) < shortagePause && n.ctx.Err() == nil; {
+	for lateTime := time.Now(); isCurrent && time.Since(lateTime) < consensus.ShortagePause && n.ctx.Err() == nil; {
 		n.mutex.Lock()
 		unreadDuration, starvation := n.machine.GetUnreadDuration(), consensus.StarvationNone
+		idleTime := n.startTime.Add(n.machine.GetIdleTime())
 		isCurrent = n.view.Epoch == epoch
 		n.mutex.Unlock()
-		if unreadDuration > 0 && isCurrent {
+		if unreadDuration > 0 {
 			lateTime = time.Now()
 			startTime = cmp.Or(startTime, lateTime.Add(-unreadDuration))
-			starvation = n.options.JudgeStarvation(startTime)
+		}
+		verdict := n.options.JudgeStarvation(startTime, idleTime)
+		if isCurrent && (unreadDuration > 0 || verdict == consensus.StarvationTolerated) {
+			starvation = verdict
 		}
 		n.update(func() { n.machine.ReportStarvation(starvation) })
 		_ = wait.Sleep(n.ctx, starvationPollInterval) // The loop condition covers its error.
@@ -72,7 +76,7 @@ func (n *Node) probeAndPreempt() {
 	const roundTimeout, maxSlack = probeCPUTime + probeSleepTime + maxProbeDelay, 4 * maxProbeDelay
 	startTime := time.Now()
 	reportTime, deadline := startTime, startTime.Add(maxSlack)
-	for isDone := false; !isDone && time.Since(reportTime) < shortagePause; {
+	for isDone := false; !isDone && time.Since(reportTime) < consensus.ShortagePause; {
 		deadline = wait.GetEarlierDeadline(deadline, time.Now().Add(maxSlack)).Add(roundTimeout)
 		spendCPUTime(probeCPUTime, deadline)
 		if wait.Sleep(n.ctx, probeSleepTime) != nil || time.Now().After(deadline) {
