@@ -115,10 +115,10 @@ func (r *ThreadResponder) replaceSocket(index, socket int) {
 	previous := r.table.sockets[index]
 	r.table.sockets[index] = socket
 	for _, thread := range r.threads {
-		thread.table.Replace(new(r.table))
-		if previous != 0 {
+		if previous != 0 { // A thread does not read a socket that its table lacks, so it would spin on that socket's input.
 			thread.loop.Unwatch(previous)
 		}
+		thread.table.Replace(new(r.table))
 	}
 	if previous != 0 {
 		_ = unix.Close(previous) // It is open.
