@@ -190,9 +190,9 @@ func (c *card) openNode(options Options, inheritedView redundancy.View) (err err
 func (c *card) launchFastPath(ctx context.Context, group *errgroup.Group) {
 	ctx, c.stopFastPath = context.WithCancel(ctx)
 	started := make(chan struct{})
-	c.startFastPath(ctx, group, scheduling.SelectCPU(int(c.endpoint.Self())), func(threadID int) {
+	c.startFastPath(ctx, group, scheduling.SelectCPU(int(c.endpoint.Self())), func(threadID, heartbeatThreadID int) {
 		close(started)
-		lowerSlowPathPriority(threadID, c.logger)
+		lowerSlowPathPriority(threadID, heartbeatThreadID, c.logger)
 	})
 	<-started
 }

@@ -68,7 +68,7 @@ func startTestCard(t *testing.T) *testCard {
 	c.engine = bfdtest.StartEngine(t, bfd.NewEngine)
 	group.Go(func() { c.card.runControlLoop(t.Context()) })
 	var fastPathGroup errgroup.Group
-	c.card.startFastPath(t.Context(), &fastPathGroup, scheduling.SelectCPU(0), func(int) {})
+	c.card.startFastPath(t.Context(), &fastPathGroup, scheduling.SelectCPU(0), func(int, int) {})
 	t.Cleanup(func() { c.check(fastPathGroup.Wait()) })
 	t.Cleanup(group.Wait)
 	for index := range uint16(2) {

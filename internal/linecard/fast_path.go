@@ -18,11 +18,14 @@ import (
 
 // fastPath is the part of a card that must never be late. It is the handler of its loop.
 type fastPath struct {
-	loop       *fastpath.Loop
-	plane      *dataplane.Plane
-	engine     *bfd.Engine
-	heartbeats *heartbeat.Sender
-	links      *linkWatcher
+	loop   *fastpath.Loop
+	plane  *dataplane.Plane
+	engine *bfd.Engine
+	links  *linkWatcher
+	// heartbeats has a thread of its own. It shares sockets and /proc with the
+	// slow path, and so can wait for a lock in the kernel that a starved thread holds.
+	heartbeats    *heartbeat.Sender
+	heartbeatLoop *fastpath.Loop
 	// cutCards belongs to the control loop.
 	cutCards fabric.MemberSet
 	// changed is set when engine or the plane's probes have changes to report.
@@ -39,24 +42,31 @@ func openFastPath(options dataplane.Options) (_ *fastPath, err error) {
 	if f.loop, err = fastpath.NewLoop(); err != nil {
 		return nil, err
 	}
-	if f.changed, err = fastpath.NewSignal(); err != nil {
+	if f.heartbeatLoop, err = fastpath.NewLoop(); err != nil {
 		return nil, errors.Join(err, f.loop.Close())
+	}
+	if f.changed, err = fastpath.NewSignal(); err != nil {
+		return nil, errors.Join(err, f.heartbeatLoop.Close(), f.loop.Close())
 	}
 	options.Loop = f.loop
 	if f.plane, err = dataplane.Open(options); err != nil {
-		return nil, errors.Join(err, f.changed.Close(), f.loop.Close())
+		return nil, errors.Join(err, f.changed.Close(), f.heartbeatLoop.Close(), f.loop.Close())
 	}
 	f.engine = bfd.NewEngine(f.requestBFDCycle)
-	f.heartbeats = heartbeat.NewSender(redundancy.HeartbeatTimers, f.loop.Wake)
+	f.heartbeats = heartbeat.NewSender(redundancy.HeartbeatTimers, f.heartbeatLoop.Wake)
 	return f, nil
 }
 
-// startFastPath runs the loop and the sources of its events in group until ctx is done.
-// onStart gets the ID of the loop's thread.
-func (c *card) startFastPath(ctx context.Context, group *errgroup.Group, realTimeCPU int, onStart func(threadID int)) {
+// startFastPath runs the loops and the sources of their events in group until ctx is done.
+// onStart gets the IDs of the loops' threads.
+func (c *card) startFastPath(ctx context.Context, group *errgroup.Group, realTimeCPU int, onStart func(threadID, heartbeatThreadID int)) {
+	heartbeatThreadID := make(chan int, 1)
 	group.Go(func() error {
 		defer close(c.stopped)
-		return c.loop.RunDetached(ctx, c.fastPath, realTimeCPU, onStart)
+		return c.loop.RunDetached(ctx, c.fastPath, realTimeCPU, func(threadID int) { onStart(threadID, <-heartbeatThreadID) })
+	})
+	group.Go(func() error {
+		return c.heartbeatLoop.RunDetached(ctx, c.heartbeats, realTimeCPU, func(threadID int) { heartbeatThreadID <- threadID })
 	})
 	group.Go(func() error { return c.links.run(ctx, c.logger, c.wakeup.Notify) })
 	group.Go(func() error {
@@ -67,7 +77,7 @@ func (c *card) startFastPath(ctx context.Context, group *errgroup.Group, realTim
 
 func (f *fastPath) close() error {
 	f.engine.Close()
-	return errors.Join(f.plane.Close(), f.changed.Close(), f.loop.Close())
+	return errors.Join(f.plane.Close(), f.changed.Close(), f.heartbeatLoop.Close(), f.loop.Close())
 }
 
 // ReadInput implements fastpath.Handler.
@@ -86,7 +96,7 @@ func (f *fastPath) RunTimers() monotonic.Time {
 	if hasBFDChanged || needsSlowPath {
 		f.changed.Notify()
 	}
-	return monotonic.GetEarlierDeadline(monotonic.GetEarlierDeadline(f.nextBFDCycle, nextProbes), f.heartbeats.RunTimers())
+	return monotonic.GetEarlierDeadline(f.nextBFDCycle, nextProbes)
 }
 
 func (f *fastPath) requestBFDCycle() {

@@ -30,16 +30,16 @@ func tuneRuntime(*slog.Logger) {
 	}
 }
 
-// lowerSlowPathPriority lowers the priority of every thread but a detached fast path's. A
+// lowerSlowPathPriority lowers the priority of every thread but the detached ones. A
 // locked one waits for those threads in the runtime, so they keep theirs.
-func lowerSlowPathPriority(fastPathThreadID int, logger *slog.Logger) {
+func lowerSlowPathPriority(fastPathThreadID, heartbeatThreadID int, logger *slog.Logger) {
 	priority := scheduling.DescribePolicy(fastPathThreadID)
 	if !fastpath.CanDetach {
 		logger.Info("fast path started", "thread", "locked", "priority", priority)
 		return
 	}
 	logger.Info("fast path started", "thread", "detached", "priority", priority)
-	if err := scheduling.LowerProcessPriority(scheduling.GetRankedNice(slowPathNice), fastPathThreadID); err != nil {
+	if err := scheduling.LowerProcessPriority(scheduling.GetRankedNice(slowPathNice), fastPathThreadID, heartbeatThreadID); err != nil {
 		logger.Warn("forwarding may be delayed on saturated CPUs", "error", err)
 	}
 }

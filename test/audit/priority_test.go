@@ -29,7 +29,7 @@ func (r *router) listThreads(t *testing.T, p process) map[int]unix.SchedAttr {
 	return threads
 }
 
-// checkPriorities requires exactly one thread of each process to run above the slow
+// checkPriorities requires exactly one thread of each processor, and two of each card, to run above the slow
 // path, at a real-time priority if and only if this user may have one. A processor
 // has one more on each of up to three CPUs, which answer probes. It also has two
 // threads that only report its exit, without a real-time priority.
@@ -43,6 +43,8 @@ func (r *router) checkPriorities(t *testing.T) {
 		actual, expected := counts{}, counts{fast: 1}
 		if p < firstCard {
 			expected.fast += min(maxResponderCount, cpus.Count())
+		} else {
+			expected.fast++ // A card forwards on one thread, and repeats its heartbeats on another.
 		}
 		if isPermitted {
 			expected.realTime = expected.fast

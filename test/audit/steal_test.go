@@ -134,21 +134,29 @@ func pinThread(index int) error {
 	return unix.SchedSetaffinity(0, &set)
 }
 
-// newCPUPoller returns a function that returns the CPU to which the real-time thread of card stays pinned until ctx ends, or noCPU.
+// newCPUPoller returns a function that returns the CPU to which both real-time threads of card stay pinned until ctx ends, or noCPU.
 func (r *router) newCPUPoller(ctx context.Context, t *testing.T, card process) func() int {
+	const realTimeThreadCount = 2
+	var threadIDs []int
+	cpu := noCPU
 	for threadID, attributes := range r.listThreads(t, card) {
 		if cpus, err := getThreadCPUs(threadID); err == nil && len(cpus) == 1 && attributes.Policy == unix.SCHED_FIFO {
-			return func() int {
-				for set := new(unix.CPUSet); ctx.Err() == nil; time.Sleep(pollInterval) {
-					if unix.SchedGetaffinity(threadID, set) != nil || set.Count() != 1 || !set.IsSet(cpus[0]) {
-						return noCPU
-					}
-				}
-				return cpus[0]
-			}
+			threadIDs, cpu = append(threadIDs, threadID), cpus[0]
 		}
 	}
-	return func() int { return noCPU }
+	if len(threadIDs) != realTimeThreadCount {
+		return func() int { return noCPU }
+	}
+	return func() int {
+		for set := new(unix.CPUSet); ctx.Err() == nil; time.Sleep(pollInterval) {
+			for _, threadID := range threadIDs {
+				if unix.SchedGetaffinity(threadID, set) != nil || set.Count() != 1 || !set.IsSet(cpu) {
+					return noCPU
+				}
+			}
+		}
+		return cpu
+	}
 }
 
 // getStalledTime returns for how much of the time from start to end any of cpus was stalled.
