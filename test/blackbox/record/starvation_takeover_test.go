@@ -41,6 +41,7 @@ func TestLongStarvationKeepsEpoch(t *testing.T) {
 	r.addSpeaker(speakerOptions{card: 0}).addStableRoutes(0, 1000, 1)
 	r.addSpeaker(speakerOptions{card: 1})
 	r.startConverged()
+	time.Sleep(idleDuration)
 	expectedEpoch := r.getRedundancy().Epoch
 	stop := r.starveMember(expectedEpoch.Slot, getIntegerVariable("RECORD_BUSY_NICE", -20), time.Minute)
 	time.Sleep(45 * time.Second)

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// idleDuration lets the cards see that the processor has applied the tables. A starved one with recent input is replaced.
+const idleDuration = 5 * time.Second
+
 // A processor that lacks CPU time keeps its lease on a fabric with TLS.
 func TestStarvedProcessorWithTLS(t *testing.T)        { runStarvedProcessorWithTLS(t, true) }
 func TestStarvedProcessorWithTLSControl(t *testing.T) { runStarvedProcessorWithTLS(t, false) }
@@ -25,6 +28,7 @@ func runStarvedProcessorWithTLS(t *testing.T, isStarved bool) {
 	r.addSpeaker(speakerOptions{card: 0}).addStableRoutes(0, 1000, 1)
 	r.addSpeaker(speakerOptions{card: 1})
 	r.startConverged()
+	time.Sleep(idleDuration)
 	expectedEpoch, stop := r.getRedundancy().Epoch, func() {}
 	if isStarved {
 		stop = r.starveMember(expectedEpoch.Slot, -20, 15*time.Second)
