@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/metrics"
 	"slices"
 	"strconv"
 	"time"
@@ -127,11 +128,14 @@ func SetProcessTimeSlice(slice time.Duration) error {
 	})
 }
 
-// forEachThread calls update once for each thread but exemptThreadIDs. It lists the
-// threads until it finds no new one, since a thread not yet updated may have created another.
+// forEachThread calls update once for each thread but exemptThreadIDs. It lists the threads until it finds
+// no new one, since a thread not yet updated may have created another. That one inherits its settings before
+// /proc lists it, but after the runtime has counted it, so the last list must also be as long as that count.
 func forEachThread(update func(threadID int) error, exemptThreadIDs ...int) error {
-	updated := map[int]bool{}
-	for {
+	const creationPollInterval, creationTimeout = 100 * time.Microsecond, time.Second
+	updated, threadCount := map[int]bool{}, []metrics.Sample{{Name: "/sched/threads/total:threads"}}
+	for startTime := time.Now(); ; {
+		metrics.Read(threadCount)
 		entries, err := os.ReadDir("/proc/self/task")
 		if err != nil {
 			return fmt.Errorf("list threads: %w", err)
@@ -147,8 +151,12 @@ func forEachThread(update func(threadID int) error, exemptThreadIDs ...int) erro
 				return err
 			}
 		}
-		if len(updated) == previousCount {
+		if len(updated) > previousCount {
+			continue
+		}
+		if uint64(len(entries)) >= threadCount[0].Value.Uint64() || time.Since(startTime) > creationTimeout {
 			return nil
 		}
+		time.Sleep(creationPollInterval)
 	}
 }
