@@ -72,7 +72,7 @@ func OpenVirtual(options Options, hooks VirtualHooks) (*VirtualCard, error) {
 	endpoint.Handle(fabric.ServiceProcessorLoss, c.server.ServeLossInterval)
 	endpoint.Handle(fabric.ServiceRelay, c.relay.Serve)
 	node, err := redundancy.NewNode(redundancy.Options{
-		Endpoint: endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger,
+		Endpoint: endpoint, StateDirectory: options.StateDirectory, Logger: options.Logger, JudgeStarvation: c.judgeStarvation,
 		OnView: func(view redundancy.View) {
 			hooks.OnView(view)
 			c.setView(view)

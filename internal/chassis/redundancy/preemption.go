@@ -9,6 +9,7 @@ import (
 
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/platform/workload"
 )
 
 // A processor that cannot work yields to one that can. It cannot be asked to, so the cards
@@ -69,8 +70,10 @@ func (n *Node) preemptStarvedProcessor() {
 // since the kernel favors a thread that mostly sleeps. A starved processor can be punctual for a moment,
 // so the probe outlasts a pause of the reports.
 func (n *Node) probeAndPreempt() {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	if !workload.IsSimulated() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+	}
 	epoch := n.GetView().Epoch
 	// Earlier rounds leave at most maxSlack for a later one, so the probe fails soon after a shortage has begun.
 	const roundTimeout, maxSlack = probeCPUTime + probeSleepTime + maxProbeDelay, 4 * maxProbeDelay
@@ -98,6 +101,10 @@ func (n *Node) probeAndPreempt() {
 
 // spendCPUTime needs a locked thread. It gives up at deadline.
 func spendCPUTime(duration time.Duration, deadline time.Time) {
+	if workload.IsSimulated() {
+		time.Sleep(duration)
+		return
+	}
 	end := readClock(unix.CLOCK_THREAD_CPUTIME_ID) + duration
 	for readClock(unix.CLOCK_THREAD_CPUTIME_ID) < end && time.Now().Before(deadline) {
 		continue

@@ -29,6 +29,9 @@ var model Model
 // SetModel must precede the start of any processor. Only the simulator calls it.
 func SetModel(replacement Model) { model = replacement }
 
+// IsSimulated reports whether time is virtual, so that a loop on the CPU takes none.
+func IsSimulated() bool { return model != nil }
+
 // Spend marks work on itemCount items. The caller may hold locks.
 func Spend(stage Stage, itemCount int) {
 	if model != nil {

@@ -160,9 +160,15 @@ func (c *Conn) waitForChange(direction int) {
 
 func (c *Conn) hasInputEnded() bool { return c.hasFIN || c.isReadShut || c.err != nil }
 
+func (c *Conn) isReadDelayed() bool {
+	return c.owner != nil && c.owner.delaysReads != nil && c.owner.delaysReads(c.link)
+}
+
 // takeInput returns 0 and no error if a read would block.
 func (c *Conn) takeInput(buffer []byte) (int, error) {
 	switch {
+	case c.isReadDelayed():
+		return 0, nil
 	case len(c.input) > 0:
 		byteCount := copy(buffer, c.input)
 		c.input = c.input[:copy(c.input, c.input[byteCount:])]
@@ -184,7 +190,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		if err := c.checkUsable(directionRead); err != nil {
 			return 0, err
 		}
-		if len(c.input) > 0 || len(buffer) == 0 || c.hasInputEnded() {
+		if len(buffer) == 0 || !c.isReadDelayed() && (len(c.input) > 0 || c.hasInputEnded()) {
 			return c.takeInput(buffer)
 		}
 		c.waitForChange(directionRead)

@@ -63,6 +63,7 @@ type Process struct {
 	cancel  context.CancelFunc
 	// The network's mutex guards these.
 	isPaused, isKilled bool
+	delaysReads        func(*Link) bool
 }
 
 // NewProcess returns a process without goroutines.
@@ -93,6 +94,18 @@ func (p *Process) SetPaused(isPaused bool) {
 	defer p.network.mutex.Unlock()
 	p.isPaused = isPaused
 	p.network.publishStopped()
+}
+
+// DelayReads keeps p from reading the links that match, until a call with nil. Their sockets still accept data.
+func (p *Process) DelayReads(matches func(*Link) bool) {
+	p.network.mutex.Lock()
+	defer p.network.mutex.Unlock()
+	p.delaysReads = matches
+	for _, c := range p.network.connections {
+		if c.owner == p {
+			c.changed.Broadcast()
+		}
+	}
 }
 
 // Kill stops p for good and closes its sockets. With losesOutput, the data that they have not delivered is lost.
