@@ -29,10 +29,9 @@ func (r *router) listThreads(t *testing.T, p process) map[int]unix.SchedAttr {
 	return threads
 }
 
-// checkPriorities requires exactly one thread of each processor, and two of each card, to run above the slow
-// path, at a real-time priority if and only if this user may have one. A processor
-// has one more on each of up to three CPUs, which answer probes. It also has two
-// threads that only report its exit, without a real-time priority.
+// checkPriorities requires exactly two threads of each card and one of each processor to run above the slow path, at a
+// real-time priority if and only if this user may have one. A processor has one more on each of up to three CPUs,
+// which answer probes. It also has two threads that only report its exit, without a real-time priority.
 func (r *router) checkPriorities(t *testing.T) {
 	isPermitted := exec.Command("chrt", "--fifo", "1", "true").Run() == nil
 	t.Logf("real-time priority is permitted: %t", isPermitted)

@@ -26,15 +26,14 @@ func TestThreadWatchesNoSocketThatItsTableLacks(t *testing.T) {
 	responder.replaceSocket(0, socket)
 
 	table := &threads[0].table
-	isPublished := table.Acquire().sockets[0] == socket // The read section stops Close after its change of the table.
+	table.Acquire() // The read section stops Close just after its change of the table.
 	var closing sync.WaitGroup
 	closing.Go(responder.Close)
-	for ; isPublished; time.Sleep(time.Millisecond) {
-		isPublished = table.Acquire().sockets[0] == socket
-		table.Release()
-	}
-	if err := loop.Watch(socket); err != nil {
-		t.Errorf("Watch of the removed socket returned %v, expected that the loop no longer watches it", err)
+	for deadline := time.Now().Add(10 * time.Second); loop.Watch(socket) != nil; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Error("the loop still watches the removed socket after 10 s")
+			break
+		}
 	}
 	table.Release()
 	closing.Wait()
