@@ -92,11 +92,10 @@ Each replays at the commit named. No check and no router code has changed for th
 - After a card resets a connection within one epoch, a trickle of UPDATEs may keep a neighbor without graceful restart stale until its deadline.
 - Renumbering and then removing an absent neighbor may send it no Cease. A restore from a read-only backup copies its modes.
 - A commit that replaces a pending `--confirmed` one gives the standby only a tenth of the remaining time to compile.
-- `record/TestShortCutOfStarvedCard` failed once in CI, because the router's BFD was silent for over 150 ms. It then passed 64 runs. A real-time thread on each CPU
-  of a similar guest was later 120 to 910 ms late in three bursts within an hour, under other load, so the test's BFD peer now discounts a stopped CPU. That cause is unproven.
+- `record/TestShortCutOfStarvedCard` failed twice in CI, because the router's BFD was silent for over 150 ms. [One possible cause](bugs/bfd-waits-for-socket-lock.md) is fixed, but none is proven.
+  A real-time thread on each CPU of a similar guest was 120 to 910 ms late in three bursts within an hour, under other load.
   A trace also showed the cards' real-time threads waiting for the process's memory-map lock on their first touch of a receive buffer, which a starved thread can hold.
 - `relay.TestUrgentByteDoesNotStallTheConnection` stalled once under overload. Linux can answer a read at the urgent mark with EAGAIN while a signal is pending, and no new edge follows.
-- `scheduling.TestRouterPriorityIsRaisedOnlyByDefault` failed once, and then passed 1,500 runs. By reading, a thread that is being created inherits the old nice value before `/proc` lists it, so `forEachThread` can miss it.
 
 ## From the last runs before release 0.6.0
 

@@ -32,7 +32,7 @@ wall time, and the starved thread did not get to return from it. They are runnin
 
 **What stays.** The timeouts that leave out starved time are still needed for a starved card, a router without a standby, and a saturated machine.
 
-**Limits.** A processor that gets 5% of a CPU, or enough to read its heartbeats in time, is not replaced. Nor is one whose only work arrived before it was late.
+**Limits.** A processor that gets 5% of a CPU, or enough to read its heartbeats in time, is not replaced. Work from before it was late [counts too](bugs/starved-processor-with-unapplied-input.md), but at first did not.
 
 **Tests.** `record/TestStarvedProcessorYields`, `TestStarvedStandbyReplacesNoProcessor`, `TestStarvedProcessorDelaysNoExpiry`, `TestStarvedRecoveryLeavesNoWithdrawnRoute`,
 `TestShortCutOfStarvedProcessorWithChurn`, and `consensus.TestSimulatedPreemption*` and `TestSimulatedChassisWithPreemptions`.
