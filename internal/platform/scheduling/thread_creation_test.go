@@ -13,7 +13,7 @@ func TestUpdateCoversAThreadThatIsBeingCreated(t *testing.T) {
 	if err != nil || len(cpus) < 2 {
 		t.Skipf("the CPUs are %v (error %v), expected at least 2", cpus, err)
 	}
-	defer SetProcessAffinity(cpus)
+	defer func() { _ = SetProcessAffinity(cpus) }()
 	var locked, exited sync.WaitGroup
 	checked := make(chan struct{})
 	defer exited.Wait()

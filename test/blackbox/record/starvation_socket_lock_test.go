@@ -54,7 +54,8 @@ func copyHeartbeatSocket(t *testing.T, pid int) (socket int) {
 			if socket, err = unix.PidfdGetfd(process, descriptor, 0); err != nil {
 				t.Fatal(err)
 			}
-			if info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.State == unix.BPF_TCP_ESTABLISHED {
+			info, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+			if err == nil && info.State == unix.BPF_TCP_ESTABLISHED {
 				return socket
 			}
 			unix.Close(socket)
@@ -84,7 +85,8 @@ func lockSocket(t *testing.T, socket int) (unlock func()) {
 	sendRequest(setAPI, [4]uint64{apiVersion})
 	sendRequest(registerRange, [4]uint64{uint64(secondPage), uint64(pageSize), missingMode})
 	go func() {
-		unix.Syscall6(unix.SYS_SETSOCKOPT, uintptr(socket), unix.SOL_SOCKET, unix.SO_LINGER, secondPage-unix.SizeofLinger/2, unix.SizeofLinger, 0)
+		option := secondPage - unix.SizeofLinger/2
+		unix.Syscall6(unix.SYS_SETSOCKOPT, uintptr(socket), unix.SOL_SOCKET, unix.SO_LINGER, option, unix.SizeofLinger, 0)
 		unix.Close(socket)
 	}()
 	unix.Read(int(faults), make([]byte, 32)) // It returns the event of the fault.
