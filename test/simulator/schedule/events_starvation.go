@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -28,6 +29,11 @@ func (s *schedule) starveActive() bool {
 	if s.getActive() != p || s.readSilenceTimeout() == 0 {
 		return false
 	}
+	before := s.readStatus()
+	// A card prefers to wait while a takeover would end the session of a neighbor without graceful restart.
+	mayWait := !before.isReady || !s.isNonstop() || slices.ContainsFunc(s.neighbors, func(n *neighbor) bool {
+		return !n.hasGracefulRestart && (n.connection == nil || !before.neighbors[n.index].Protected)
+	})
 	s.prepareProcessorFault(p, interferenceTime)
 	duration, endDisturbance := s.drawOutage(), s.disturb(3*time.Second)
 	s.trace("%s reads nothing for %s", p.Host, duration)
@@ -41,8 +47,7 @@ func (s *schedule) starveActive() bool {
 		p.isIsolated = false
 		endDisturbance()
 	})
-	// Without nonstop routing, a card may prefer to wait.
-	isDue := hasWork && s.isNonstop() && duration >= preemptionTimeout
+	isDue := hasWork && !mayWait && duration >= preemptionTimeout
 	if s.waitUntil(duration, func() bool { return s.epoch != epoch || isDue && s.getTime() > s.takeoverTime+preemptionTimeout }) {
 		if s.count("preemption"); s.epoch == epoch {
 			s.report("late-takeover", "%s is still active after %s of starvation with recent input", p.Host, preemptionTimeout)
