@@ -24,7 +24,7 @@ func (s *schedule) starveActive() bool {
 		return false
 	}
 	p, epoch, source := s.getActive(), s.epoch, s.drawConnected()
-	hasWork := source != nil && s.drawChance(0.8) && source.refresh()
+	hasWork := source != nil && s.drawChance(0.8) && source.refresh() && len(source.items) == 0 // A pause may delay it.
 	s.sleep(s.drawDuration(time.Millisecond, time.Second))
 	if s.getActive() != p || s.readSilenceTimeout() == 0 {
 		return false
