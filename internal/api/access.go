@@ -28,8 +28,11 @@ const (
 // them, because it would tell whether a guessed password is right.
 var readOnlyPost = regexp.MustCompile(`^(` + ProcessPathPrefix + `card-\d+)?/v1/fib/lookup$`)
 
-// userKey stores the result of authorize in the context of a request.
-type userKey struct{}
+// userKey stores the user in the context of an authorized request, and tokenKey its config.Token, unless it has the router's own.
+type (
+	userKey  struct{}
+	tokenKey struct{}
+)
 
 // GetUser returns the name under which the history and the log record the request of ctx.
 func GetUser(ctx context.Context) string {
@@ -37,25 +40,53 @@ func GetUser(ctx context.Context) string {
 	return name
 }
 
-// authorize returns the user of request, ErrUnauthorized or ErrForbidden.
-func (s *server) authorize(request *http.Request) (userName string, err error) {
+// TokenSource supplies the named tokens of a server.
+type TokenSource interface {
+	// GetCachedSettings does not block. Its result may have revoked tokens.
+	GetCachedSettings() ManagementSettings
+	// GetCurrentSettings returns settings that reflect every commit which was acknowledged before the call.
+	GetCurrentSettings(ctx context.Context) (ManagementSettings, error)
+}
+
+// authorize returns the context in which request is served.
+func (s *server) authorize(request *http.Request) (context.Context, error) {
+	ctx := request.Context()
 	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return "", ErrUnauthorized
+		return nil, ErrUnauthorized
 	}
 	if subtle.ConstantTimeCompare([]byte(secret), s.token) == 1 {
-		if name := request.Header.Get(userHeader); config.CheckTokenName(name) == nil {
-			return localUser + name, nil
+		name := request.Header.Get(userHeader)
+		if config.CheckTokenName(name) != nil {
+			name = "unknown"
 		}
-		return localUser + "unknown", nil
+		return context.WithValue(ctx, userKey{}, localUser+name), nil
 	}
-	hash := config.HashToken(secret)
-	for _, token := range s.listTokens() {
-		if subtle.ConstantTimeCompare(hash[:], token.SHA256[:]) == 1 {
-			return token.Name, checkRole(token, request)
-		}
+	token, err := s.findToken(ctx, config.HashToken(secret))
+	if err != nil {
+		return nil, err
 	}
-	return "", ErrUnauthorized
+	return context.WithValue(context.WithValue(ctx, userKey{}, token.Name), tokenKey{}, token), checkRole(token, request)
+}
+
+// findToken consults the cache first, so that a client without a token causes no work in other processes.
+func (s *server) findToken(ctx context.Context, hash config.TokenHash) (config.Token, error) {
+	if s.tokens == nil {
+		return config.Token{}, ErrUnauthorized
+	} else if _, isCached := s.tokens.GetCachedSettings().FindToken(hash); !isCached {
+		return config.Token{}, ErrUnauthorized
+	}
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	settings, err := s.tokens.GetCurrentSettings(ctx)
+	if err != nil {
+		return config.Token{}, Errorf(ErrNotActive, "the router cannot tell whether the token is revoked: %v", err)
+	}
+	token, exists := settings.FindToken(hash)
+	if !exists {
+		return token, ErrUnauthorized
+	}
+	return token, nil
 }
 
 func checkRole(token config.Token, request *http.Request) error {

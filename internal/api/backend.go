@@ -58,6 +58,8 @@ type Backend interface {
 	// GetManagement returns the settings of the latest committed config that this processor has, in any role.
 	// changed is closed when it gets another config.
 	GetManagement() (settings ManagementSettings, changed <-chan struct{})
+	// GetRevisionBound returns a revision after which no commit has been acknowledged, in any role, or 0 if it knows none.
+	GetRevisionBound() uint64
 
 	// ParseConfig is config.ParseCommitted. The result may be shared, and must not be modified.
 	ParseConfig(name string, text []byte) (*config.Router, error)

@@ -18,3 +18,8 @@ func (b *memoryBackend) GetManagement() (settings ManagementSettings, changed <-
 	}
 	return settings, nil
 }
+
+func (b *memoryBackend) GetRevisionBound() uint64 {
+	settings, _ := b.GetManagement()
+	return max(settings.Revision, b.votedRevision)
+}

@@ -36,6 +36,8 @@ type memoryBackend struct {
 	// walk replaces the table walk, and afterCommit runs before a commit is acknowledged.
 	walk        func(visit func(*Route) error) error
 	afterCommit func()
+	// votedRevision may be later than the committed one.
+	votedRevision uint64
 
 	mutex   sync.Mutex
 	configs []Config

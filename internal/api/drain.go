@@ -53,9 +53,9 @@ func ListDrainedTargets(drain config.Drain, router *config.Router) (targets []Dr
 
 func (r *CommitRequest) changesDrain() bool { return r.Drain != nil || r.Undrain != nil }
 
-// keepsDrain reports whether committed has drains, and r is not a merge that sets or removes the key.
+// keepsDrain reports whether committed has drains, and r is neither an exact rollback nor a merge that sets or removes the key.
 func (r *CommitRequest) keepsDrain(committed *config.Router) bool {
-	return !committed.Drain.IsZero() && (!r.Merge || !config.HasDrainKey([]byte(r.Text)))
+	return !committed.Drain.IsZero() && !r.RestoreDrain && (!r.Merge || !config.HasDrainKey([]byte(r.Text)))
 }
 
 // planCandidate returns the text and the config that request asks for. The caller holds parseMutex.

@@ -68,7 +68,7 @@ type commitPlan struct {
 	// text has its secrets restored. Without changes, it is the committed text.
 	text string
 	diff config.Diff
-	// warnings are those of a merge.
+	// warnings are those of CommitResult.
 	warnings []string
 	// changesManagement is set if the gateway must apply the commit too.
 	changesManagement bool
@@ -86,11 +86,20 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, err
 	}
+	// The return from an unconfirmed revision has the effect of the automatic rollback.
+	isReturn, err := h.isReturnToConfirmed(ctx, request, committed.Revision)
+	if err != nil {
+		return commitPlan{}, err
+	}
+	request.RestoreDrain = request.RestoreDrain || isReturn
 	h.parseMutex.Lock()
 	defer h.parseMutex.Unlock()
 	before, err := h.backend.ParseConfig(committedName, []byte(committed.Text))
 	if err != nil {
 		return commitPlan{}, err
+	}
+	if token, isNamed := ctx.Value(tokenKey{}).(config.Token); isNamed && !before.Management.Authorizes(token) {
+		return commitPlan{}, ErrUnauthorized // The revocation came after the request's header.
 	}
 	var merge *yamlfile.MergeResult
 	candidateText := []byte(request.Text)
@@ -105,6 +114,11 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if merge != nil {
 		warnings, err = merge.Warnings, merge.Locate(err)
 	}
+	if err == nil && !isReturn && request.RollbackTo != 0 {
+		text, after, warnings, err = h.keepRevocations(text, after, before)
+	} else if err == nil && !isReturn {
+		text, err = config.RedactFormerPasswords(text, after, before)
+	}
 	if err == nil {
 		err = config.CheckCommit(before, after)
 	}
@@ -114,12 +128,43 @@ func (h *processorHandler) planCommit(ctx context.Context, request CommitRequest
 	if err != nil {
 		return commitPlan{}, convertError(err, ErrInvalid)
 	}
+	if request.ConfirmSeconds != 0 {
+		for _, token := range after.Management.ListRevoked(before.Management) {
+			warnings = append(warnings, fmt.Sprintf("the revocation of token %q is final only once this revision is confirmed", token.Name))
+		}
+	}
 	plan := commitPlan{committed: committed.Revision, text: committed.Text, diff: h.compareConfigs(before, after), warnings: warnings}
 	plan.changesManagement = !before.Management.Equal(after.Management)
 	if len(plan.diff.Changes) > 0 {
 		plan.text = string(text)
 	}
 	return plan, nil
+}
+
+// isReturnToConfirmed reports whether committed awaits confirmation, and request has the text of the last confirmed revision.
+func (h *processorHandler) isReturnToConfirmed(ctx context.Context, request CommitRequest, committed Revision) (bool, error) {
+	if committed.RollbackRevision == 0 || request.Merge {
+		return false, nil
+	}
+	confirmed, err := h.backend.GetConfig(ctx, committed.RollbackRevision)
+	return err == nil && confirmed.Text == request.Text, err
+}
+
+// keepRevocations returns the text and the config of a rollback to earlier that restores no token which committed has revoked.
+func (h *processorHandler) keepRevocations(
+	text []byte, earlier, committed *config.Router,
+) (_ []byte, _ *config.Router, warnings []string, err error) {
+	for _, token := range committed.Management.ListRevoked(earlier.Management) {
+		warnings = append(warnings, fmt.Sprintf("a rollback does not undo the revocation of token %q", token.Name))
+	}
+	if warnings == nil {
+		return text, earlier, nil, nil
+	}
+	if text, err = config.KeepRevocations(text, earlier.Management, committed.Management); err != nil {
+		return nil, nil, nil, err
+	}
+	candidate, err := h.backend.ParseConfig(candidateName, text)
+	return text, candidate, warnings, err
 }
 
 // parseCandidate restores the secrets of candidateText, which is request.Text or the result of its merge. The text of a rollback has
@@ -196,6 +241,9 @@ func (r *CommitRequest) validate() error {
 	if r.RollbackTo != 0 && (r.Text != "" || r.Merge) {
 		return Errorf(ErrInvalid, "rollback_to %d cannot be combined with text or merge", r.RollbackTo)
 	}
+	if r.RestoreDrain && r.RollbackTo == 0 {
+		return Errorf(ErrInvalid, "restore_drain needs rollback_to")
+	}
 	return cmp.Or(checkLine("request_id", r.RequestID, maximumRequestIDLength), checkLine("comment", r.Comment, maximumCommentLength))
 }
 
@@ -241,7 +289,7 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 		CommitRequest: request, BaseRevision: plan.committed.Revision,
 		Hash: sha256.Sum256(fmt.Appendf(nil, "%d %d %g %s", request.RollbackTo, request.ExpectedRevision, request.ConfirmSeconds, request.Text)),
 	}
-	if request.Merge {
+	if request.Merge || request.RestoreDrain { // They exclude each other.
 		planned.Hash = sha256.Sum256(planned.Hash[:])
 	}
 	planned.Text, planned.RollbackTo, planned.Merge, planned.User = plan.text, 0, false, GetUser(ctx)
@@ -275,7 +323,8 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 	h.logger.Info("commit acknowledged", "request_id", request.RequestID, "revision", revision.Revision,
 		"change_count", len(plan.diff.Changes), "reset_count", len(plan.diff.Resets), "user", planned.User)
 	if plan.changesManagement {
-		h.gateway.waitForRevision(ctx, revision.Revision) // `nsfr show management` reports a problem.
+		// A new endpoint or token should work at once, and `nsfr show management` reports a problem. No revocation depends on this.
+		h.gateway.waitForRevision(ctx, revision.Revision)
 	}
 	return CommitResult{Revision: revision, Diff: plan.diff, Warnings: plan.warnings}, nil
 }

@@ -93,10 +93,7 @@ func (g *gatewayState) waitForRevision(ctx context.Context, revision uint64) (pr
 
 func (h *processorHandler) addManagementRoutes(s *server) {
 	h.options = s.options
-	s.listTokens = func() []config.Token {
-		settings, _ := h.backend.GetManagement()
-		return settings.Tokens
-	}
+	s.tokens = h
 	h.addUpgradeRoutes(s)
 	handleQuery(s, "GET "+managementWatchPath, h.watchManagement)
 	handleQuery(s, "GET /v1/management", func(request *http.Request) (ManagementStatus, error) {
@@ -115,8 +112,34 @@ func (h *processorHandler) addManagementRoutes(s *server) {
 	})
 }
 
+// GetCachedSettings implements TokenSource.
+func (h *processorHandler) GetCachedSettings() ManagementSettings {
+	settings, _ := h.backend.GetManagement()
+	return settings
+}
+
+// GetCurrentSettings implements TokenSource. It needs no other process, because no commit is acknowledged without both processors.
+func (h *processorHandler) GetCurrentSettings(ctx context.Context) (ManagementSettings, error) {
+	for {
+		bound := h.backend.GetRevisionBound()
+		settings, changed := h.backend.GetManagement()
+		if bound != 0 && settings.Revision >= bound {
+			return settings, nil
+		}
+		select {
+		case <-changed:
+		case <-time.After(discoveryPollInterval):
+		case <-ctx.Done():
+			return ManagementSettings{}, Errorf(ErrNotActive, "%s does not know the committed config", h.options.Member)
+		}
+	}
+}
+
 func (h *processorHandler) watchManagement(request *http.Request) (ManagementSettings, error) {
 	query := request.URL.Query()
+	if query.Has("current") {
+		return h.GetCurrentSettings(request.Context())
+	}
 	applied, err := strconv.ParseUint(query.Get("applied"), 10, 64)
 	if err != nil {
 		return ManagementSettings{}, Errorf(ErrInvalid, "parameter applied: %v", err)
@@ -140,6 +163,11 @@ func (h *processorHandler) watchManagement(request *http.Request) (ManagementSet
 func (c *Client) WatchManagement(ctx context.Context, slot int, applied uint64, problem string) (ManagementSettings, error) {
 	query := url.Values{"applied": {strconv.FormatUint(applied, 10)}, "problem": {problem}}
 	return decodeResponse[ManagementSettings](c.Open(ctx, fabric.ProcessorMember(slot), managementWatchPath+"?"+query.Encode()))
+}
+
+// GetCurrentSettings is that method of the TokenSource of the processor in slot.
+func (c *Client) GetCurrentSettings(ctx context.Context, slot int) (ManagementSettings, error) {
+	return decodeResponse[ManagementSettings](c.Open(ctx, fabric.ProcessorMember(slot), managementWatchPath+"?applied=0&current=true"))
 }
 
 // GetManagement describes remote access to the router.

@@ -116,9 +116,9 @@ type connectionKey struct{}
 // server authenticates requests and holds the limits that its endpoints share.
 type server struct {
 	mux *http.ServeMux
-	// token is the router's own, and listTokens returns the named ones.
+	// token is the router's own, and tokens, unless nil, has the named ones.
 	token      []byte
-	listTokens func() []config.Token
+	tokens     TokenSource
 	options    ServerOptions
 	logger     *slog.Logger
 	releases   release.Store
@@ -130,7 +130,6 @@ func newServer(options ServerOptions, handler Handler) *server {
 	s := &server{
 		mux:        http.NewServeMux(),
 		token:      []byte(options.Credentials.Token),
-		listTokens: func() []config.Token { return nil },
 		options:    options,
 		logger:     options.Logger,
 		releases:   newReleaseStore(options),
@@ -166,7 +165,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, http.StatusText(http.StatusRequestHeaderFieldsTooLarge), http.StatusRequestHeaderFieldsTooLarge)
 		return
 	}
-	user, err := s.authorize(request)
+	ctx, err := s.authorize(request)
 	if err != nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writer.Header().Set("Connection", "close")
@@ -186,7 +185,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		WriteError(writer, Errorf(ErrInvalid, "query %q: %v", request.URL.RawQuery, err))
 		return
 	}
-	s.mux.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), userKey{}, user)))
+	s.mux.ServeHTTP(writer, request.WithContext(ctx))
 }
 
 // getHeaderSize returns the bytes of the request line and the fields, without optional whitespace.

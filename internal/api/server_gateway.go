@@ -6,21 +6,17 @@ import (
 	"errors"
 	"net"
 	"net/http"
-
-	"nsfr/internal/config"
 )
 
 // ServeGateway passes the authorized requests of listener to handler, always over TLS. It accepts the router's
-// own token and those of listTokens. If the caller closes listener, running requests finish until ctx ends.
-func ServeGateway(
-	ctx context.Context, listener net.Listener, options ServerOptions, listTokens func() []config.Token, handler http.Handler,
-) error {
+// own token and those of tokens. If the caller closes listener, running requests finish until ctx ends.
+func ServeGateway(ctx context.Context, listener net.Listener, options ServerOptions, tokens TokenSource, handler http.Handler) error {
 	defer listener.Close()
 	tlsConfig, err := options.Credentials.NewServerTLSConfig()
 	if err != nil {
 		return err
 	}
-	s := &server{mux: http.NewServeMux(), token: []byte(options.Credentials.Token), listTokens: listTokens}
+	s := &server{mux: http.NewServeMux(), token: []byte(options.Credentials.Token), tokens: tokens}
 	s.mux.Handle("/", handler)
 	httpServer := newHTTPServer(s, options.Logger)
 	defer context.AfterFunc(ctx, func() { httpServer.Close() })()

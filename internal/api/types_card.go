@@ -14,6 +14,8 @@ type CardStatus struct {
 	// Epoch is the highest epoch that the card has granted.
 	Epoch         fabric.Epoch `json:"epoch"`
 	ProcessorLive bool         `json:"processor_live"`
+	// VotedRevision is the config revision that the card's vote names, or 0 while it learns that.
+	VotedRevision uint64 `json:"voted_revision"`
 	// Ready is false while the card keeps its ports down. Reason says why.
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason"`

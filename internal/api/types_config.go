@@ -20,6 +20,8 @@ type Revision struct {
 	User string `json:"user"`
 	// ConfirmDeadline is when the router rolls this revision back unless it is confirmed.
 	ConfirmDeadline time.Time `json:"confirm_deadline,omitzero"`
+	// RollbackRevision is set with ConfirmDeadline: the last confirmed revision.
+	RollbackRevision uint64 `json:"rollback_revision,omitempty"`
 }
 
 // Config is a revision and its YAML text. The server redacts its secrets.
@@ -40,6 +42,8 @@ type CommitRequest struct {
 	// RollbackTo names an earlier revision whose text replaces Text. The server
 	// resolves it before it calls the Backend.
 	RollbackTo uint64 `json:"rollback_to,omitempty"`
+	// RestoreDrain makes a rollback also end the drains that its revision does not have.
+	RestoreDrain bool `json:"restore_drain,omitempty"`
 	// Drain and Undrain replace Text too. They add targets to the committed config's drain, and remove them.
 	Drain   *config.Drain `json:"drain,omitempty"`
 	Undrain *config.Drain `json:"undrain,omitempty"`
@@ -75,7 +79,8 @@ type CommitResult struct {
 	// which a later one may have replaced.
 	Duplicate bool `json:"duplicate"`
 	config.Diff
-	// Warnings names each removal in a merge that matches nothing.
+	// Warnings names each removal in a merge that matches nothing, each token that a rollback
+	// does not restore, and each one whose revocation awaits confirmation.
 	Warnings []string `json:"warnings,omitempty"`
 }
 

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"nsfr/internal/platform/yamlfile"
@@ -73,6 +74,32 @@ func (r *Router) complete(document *yamlfile.Document) error {
 		r.Routes[index].NextHop = r.Routes[index].NextHop.WithZone("")
 	}
 	return validate(r, portByPeer, document)
+}
+
+// copyWrittenSettings returns those parts of r, which is not complete yet, in which complete fills in values.
+func (r *Router) copyWrittenSettings() *Router {
+	written := &Router{
+		Chassis: r.Chassis, BGP: r.BGP, ISIS: r.ISIS,
+		Ports: slices.Clone(r.Ports), Interfaces: slices.Clone(r.Interfaces), Neighbors: slices.Clone(r.Neighbors),
+	}
+	for index := range written.Ports {
+		written.Ports[index].ISIS = written.Ports[index].ISIS.clone()
+	}
+	for index := range written.Interfaces {
+		written.Interfaces[index].ISIS = written.Interfaces[index].ISIS.clone()
+	}
+	for index := range written.Neighbors {
+		neighbor := &written.Neighbors[index]
+		neighbor.Import, neighbor.Export = neighbor.Import.normalize(), neighbor.Export.normalize()
+	}
+	return written
+}
+
+func (c *Circuit) clone() *Circuit {
+	if c == nil {
+		return nil
+	}
+	return new(*c)
 }
 
 func (r *Router) indexPortsByPeer() map[netip.Addr]*Port {

@@ -39,35 +39,47 @@ type Reset struct {
 
 // Compare returns the differences between two complete configs, without
 // secrets. Comments, layout and the order of unordered lists do not count.
+// A setting that is added or removed counts even if the default or the peer group
+// has the same value, because a later commit can change those.
 func Compare(before, after *Router) Diff {
-	var d differ
-	d.compareValues(nil, getGlobalSettings(before), getGlobalSettings(after))
-	getTokenName := func(token Token) string { return token.Name }
-	compareMaps(&d, path{"management", "tokens"},
-		indexBy(before.Management.Tokens, getTokenName), indexBy(after.Management.Tokens, getTokenName))
-	getStationAddress := func(station Station) string { return station.Address.String() }
-	compareMaps(&d, path{"bmp", "stations"},
-		indexBy(before.BMP.Stations, getStationAddress), indexBy(after.BMP.Stations, getStationAddress))
-	getPortName := func(port Port) string { return port.Name }
-	compareMaps(&d, path{"ports"}, indexBy(before.listConfiguredPorts(), getPortName), indexBy(after.listConfiguredPorts(), getPortName))
-	getInterfaceName := func(configured Interface) string { return configured.Name }
-	compareMaps(&d, path{"interfaces"}, indexBy(before.Interfaces, getInterfaceName), indexBy(after.Interfaces, getInterfaceName))
-	compareMaps(&d, path{"peer_groups"}, before.PeerGroups, after.PeerGroups)
-	getAddress := func(neighbor Neighbor) string { return neighbor.Address.String() }
-	compareMaps(&d, path{"neighbors"}, indexBy(before.Neighbors, getAddress), indexBy(after.Neighbors, getAddress))
-	getPrefix := func(static Route) string { return static.Prefix.String() }
-	compareMaps(&d, path{"routes"}, indexBy(before.Routes, getPrefix), indexBy(after.Routes, getPrefix))
-	compareMaps(&d, path{"prefix_lists"}, before.PrefixLists, after.PrefixLists)
-	compareMaps(&d, path{"as_lists"}, before.ASLists, after.ASLists)
-	compareMaps(&d, path{"policies"}, before.Policies, after.Policies)
-
-	diff := Diff{Changes: d.changes}
+	diff := Diff{Changes: new(differ).listChanges(before, after)}
+	if before.written != nil && after.written != nil {
+		isListed := indexBy(diff.Changes, func(change Change) string { return change.Path })
+		for _, change := range (&differ{isZeroAbsent: true}).listChanges(before.written, after.written) {
+			if _, exists := isListed[change.Path]; !exists {
+				diff.Changes = append(diff.Changes, change)
+			}
+		}
+	}
 	for _, neighbor := range before.Neighbors {
 		if reason := predictReset(before, after, neighbor.Address); reason != "" {
 			diff.Resets = append(diff.Resets, Reset{Neighbor: neighbor.Address, Reason: reason})
 		}
 	}
 	return diff
+}
+
+func (d *differ) listChanges(before, after *Router) []Change {
+	d.compareValues(nil, getGlobalSettings(before), getGlobalSettings(after))
+	getTokenName := func(token Token) string { return token.Name }
+	compareMaps(d, path{"management", "tokens"},
+		indexBy(before.Management.Tokens, getTokenName), indexBy(after.Management.Tokens, getTokenName))
+	getStationAddress := func(station Station) string { return station.Address.String() }
+	compareMaps(d, path{"bmp", "stations"},
+		indexBy(before.BMP.Stations, getStationAddress), indexBy(after.BMP.Stations, getStationAddress))
+	getPortName := func(port Port) string { return port.Name }
+	compareMaps(d, path{"ports"}, indexBy(before.listConfiguredPorts(), getPortName), indexBy(after.listConfiguredPorts(), getPortName))
+	getInterfaceName := func(configured Interface) string { return configured.Name }
+	compareMaps(d, path{"interfaces"}, indexBy(before.Interfaces, getInterfaceName), indexBy(after.Interfaces, getInterfaceName))
+	compareMaps(d, path{"peer_groups"}, before.PeerGroups, after.PeerGroups)
+	getAddress := func(neighbor Neighbor) string { return neighbor.Address.WithZone("").String() }
+	compareMaps(d, path{"neighbors"}, indexBy(before.Neighbors, getAddress), indexBy(after.Neighbors, getAddress))
+	getPrefix := func(static Route) string { return static.Prefix.String() }
+	compareMaps(d, path{"routes"}, indexBy(before.Routes, getPrefix), indexBy(after.Routes, getPrefix))
+	compareMaps(d, path{"prefix_lists"}, before.PrefixLists, after.PrefixLists)
+	compareMaps(d, path{"as_lists"}, before.ASLists, after.ASLists)
+	compareMaps(d, path{"policies"}, before.Policies, after.Policies)
+	return d.changes
 }
 
 // CompareChassis returns the differences between two complete chassis settings.
@@ -96,6 +108,8 @@ func indexBy[Item any](items []Item, getKey func(Item) string) map[string]Item {
 // differ walks configs by reflection, so that a new field cannot be overlooked.
 type differ struct {
 	changes []Change
+	// isZeroAbsent is set for configs that are not complete, in which 0 stands for a default.
+	isZeroAbsent bool
 }
 
 func (d *differ) addChange(field path, before, after string) {
@@ -137,7 +151,7 @@ func (d *differ) compareValues(field path, before, after reflect.Value) {
 			d.compareValues(field.With(tag.Name), beforeField, afterFields[tag])
 		}
 	default:
-		d.addChange(field, formatField(field, before), formatField(field, after))
+		d.addChange(field, d.formatField(field, before), d.formatField(field, after))
 	}
 }
 
@@ -185,9 +199,9 @@ func isAbsent(value reflect.Value) bool {
 	}
 }
 
-func formatField(field path, value reflect.Value) string {
+func (d *differ) formatField(field path, value reflect.Value) string {
 	switch {
-	case isAbsent(value):
+	case isAbsent(value), d.isZeroAbsent && value.IsZero():
 		return ""
 	case field[len(field)-1] == passwordKey:
 		return Redacted

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -10,7 +11,7 @@ func TestCompareNamesChangesAndResets(t *testing.T) {
 	for _, test := range []struct{ old, replacement, changes, resets string }{
 		{"# RFC 1918", "# edited", "[]", "[]"},
 		{"10.0.0.0/8 le 32, 192.168.0.0/16", "192.168.0.0/16, 10.0.0.0/8 ge 8", "[]", "[]"},
-		{"card: 0", "card: 0\n    bfd: {interval: 50ms}", "[]", "[]"},
+		{"card: 0", "card: 0\n    bfd: {interval: 50ms}", "[{ports[a].bfd.interval  50ms}]", "[]"},
 		{"card: 0", "card: 0\n    bfd: {interval: 1s}", "[{ports[a].bfd.interval 50ms 1s}]", "[]"},
 		{"local_preference: 80", "local_preference: 0", "[{policies[in][1].set.local_preference 80 0}]", "[]"},
 		{"192.168.0.0/16", "172.16.0.0/12", "[{prefix_lists[private].entries [192.168.0.0/16] } {prefix_lists[private].entries  [172.16.0.0/12]}]", "[]"},
@@ -25,6 +26,13 @@ func TestCompareNamesChangesAndResets(t *testing.T) {
 			t.Errorf("with %q: diff = %v, expected %s and %s", test.replacement, diff, test.changes, test.resets)
 		}
 	}
+}
+
+// hasEqualSettings ignores which settings the texts of the two complete configs have left to the defaults.
+func hasEqualSettings(a, b *Router) bool {
+	copied := *a
+	copied.written = b.written
+	return reflect.DeepEqual(&copied, b)
 }
 
 func TestCompareHidesThePasswordOfARemovedNeighbor(t *testing.T) {

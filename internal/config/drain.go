@@ -100,11 +100,32 @@ func (v *validator) checkMaintenance() {
 // KeepDrain gives text, whose config is candidate, the drains of committed that candidate has the targets for. It returns nil if
 // there are none, or if text has a drain key of its own. A file that knows nothing of a maintenance thus does not end it.
 func KeepDrain(text []byte, candidate, committed *Router) ([]byte, error) {
-	kept := committed.Drain.Change(Drain{}, candidate.findUnknownTargets(committed.Drain))
+	removed := candidate.findUnknownTargets(committed.Drain)
+	kept := committed.Drain.Change(Drain{Ports: listNewNames(removed.Ports, candidate, committed)}, removed)
 	if kept.IsZero() || HasDrainKey(text) {
 		return nil, nil
 	}
 	return ReplaceDrain(text, kept)
+}
+
+// listNewNames returns the names under which candidate has those of the ports of committed that it renames.
+func listNewNames(names []string, candidate, committed *Router) (newNames []string) {
+	for _, name := range names {
+		former := committed.FindPort(name)
+		for index := range candidate.Ports {
+			if port := &candidate.Ports[index]; port.hasLinkOf(former) && committed.FindPort(port.Name) == nil {
+				newNames = append(newNames, port.Name)
+			}
+		}
+	}
+	return newNames
+}
+
+// hasLinkOf reports whether p is on the card and device of other, and shares a peer with it or, like other, has none.
+func (p *Port) hasLinkOf(other *Port) bool {
+	isIPv4Equal, isIPv6Equal := p.IPv4.Peer == other.IPv4.Peer, p.IPv6.Peer == other.IPv6.Peer
+	return !p.IsLoopback && p.Card == other.Card && p.Ethernet.Device == other.Ethernet.Device &&
+		(isIPv4Equal && (isIPv6Equal || p.IPv4.Peer.IsValid()) || isIPv6Equal && p.IPv6.Peer.IsValid())
 }
 
 // HasDrainKey reports whether text, a whole or partial config, says what is drained. It is false for invalid YAML.

@@ -75,3 +75,22 @@ func TestFileWithoutDrainKeepsTheDrainsOfItsTargets(t *testing.T) {
 		t.Errorf("the end of all drains gives %v and\n%s", err, text)
 	}
 }
+
+func TestDrainFollowsARename(t *testing.T) {
+	for _, test := range []struct{ drained, old, replacement, expected string }{
+		{"exchange", "name: exchange", "name: ix", "ix"},
+		{"exchange/192.0.2.2", "name: exchange", "name: ix", "ix/192.0.2.2"},
+		{"exchange", "name: exchange, card: 1, device: eth0", "name: ix, card: 1, device: eth2", ""},
+	} {
+		committed := parseDrainedConfig(t, drainedConfig+"drain: {ports: ["+test.drained+"]}")
+		candidate := strings.Replace(drainedConfig, test.old, test.replacement, 1)
+		kept, err := KeepDrain([]byte(candidate), parseDrainedConfig(t, candidate), committed)
+		var actual string
+		if kept != nil {
+			actual = strings.Join(parseDrainedConfig(t, string(kept)).Drain.Ports, " ")
+		}
+		if err != nil || actual != test.expected {
+			t.Errorf("%v: the drained ports are %q with error %v", test, actual, err)
+		}
+	}
+}

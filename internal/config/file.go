@@ -59,6 +59,7 @@ func decodeRouter(document *yamlfile.Document, abridged *abridgedText) (*Router,
 	if len(abridged.runs) > 0 {
 		abridged.expandLists(router.PrefixLists)
 	}
+	router.written = router.copyWrittenSettings()
 	if err := router.complete(document); err != nil {
 		return nil, document.Locate(err)
 	}

@@ -161,8 +161,8 @@ func FuzzMarshalRoundTrips(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if diff := Compare(router, mustParse(t, string(marshaled))); len(diff.Changes) > 0 {
-			t.Errorf("changes after a round trip: %v", diff.Changes)
+		if changes := new(differ).listChanges(router, mustParse(t, string(marshaled))); len(changes) > 0 {
+			t.Errorf("changes after a round trip: %v", changes)
 		}
 	})
 }

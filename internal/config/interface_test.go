@@ -2,7 +2,6 @@ package config
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -52,7 +51,7 @@ func TestInterfacesExpandIntoPorts(t *testing.T) {
 		t.Fatal(err)
 	}
 	reparsed := mustParse(t, string(text))
-	if err := reparsed.Complete(); err != nil || !reflect.DeepEqual(reparsed, router) {
+	if err := reparsed.Complete(); err != nil || !hasEqualSettings(reparsed, router) {
 		t.Errorf("marshaling, parsing and completing again changes the config (error %v):\n%s", err, text)
 	}
 }

@@ -139,3 +139,24 @@ func TestMergeOfCRLFEqualsThatOfLF(t *testing.T) {
 		t.Errorf("the merge of CRLF texts is\n%s\nexpected\n%s", actual, expected)
 	}
 }
+
+func TestMergeKeepsEntriesOfAMergeKeyWhoseNamesAreSimilar(t *testing.T) {
+	const base = "as: 1\nrouter_id: 192.0.2.1\npeer_groups: {<<: {to_a: {as: 2}}, to-a: {as: 3}}\n"
+	if groups := mustParse(t, string(mergeTexts(t, base, "name: a").Text)).PeerGroups; len(groups) != 2 {
+		t.Errorf("the peer groups are %v, expected to_a and to-a", groups)
+	}
+}
+
+func TestSettingThatEqualsItsDefaultIsAChange(t *testing.T) {
+	for change, expected := range map[string]string{
+		"neighbors: [{address: 192.0.2.2, graceful_restart: true}]": "[{neighbors[192.0.2.2].graceful_restart  true}]",
+		"bgp: {cluster_id: 192.0.2.1}":                              "[{bgp.cluster_id  192.0.2.1}]",
+		"ports: [{name: first, bfd: {multiplier: 3}}]":              "[{ports[first].bfd.multiplier  3}]",
+		"neighbors: [{address: 192.0.2.2, hold_time: 30000ms}]":     "[]",
+	} {
+		diff := Compare(mustParse(t, mergeBase), mustParse(t, string(mergeTexts(t, mergeBase, change).Text)))
+		if actual := fmt.Sprint(diff.Changes); actual != expected || len(diff.Resets) > 0 {
+			t.Errorf("%q has the changes %s and the resets %v, expected %s and none", change, actual, diff.Resets, expected)
+		}
+	}
+}

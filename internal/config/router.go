@@ -39,6 +39,8 @@ type Router struct {
 
 	// refusals is the result of CheckNew.
 	refusals error
+	// written is the result of copyWrittenSettings, or nil if the config is not from a text.
+	written *Router
 }
 
 // Chassis describes the router's processes. A commit cannot change it.

@@ -94,7 +94,11 @@ func redactNode(root *yaml.Node) bool {
 		}
 		setScalar(value, Redacted)
 	})
-	isChanged := len(passwordLines) > 0
+	return redactComments(root, passwords, passwordLines) || len(passwordLines) > 0
+}
+
+// redactComments replaces those that mention one of passwords, or end one of passwordLines. It reports whether there are any.
+func redactComments(root *yaml.Node, passwords []string, passwordLines map[int]bool) (isChanged bool) {
 	yamlfile.VisitNodes(root, func(node *yaml.Node) {
 		for _, comment := range []*string{&node.HeadComment, &node.LineComment, &node.FootComment} {
 			if *comment != "" && (comment == &node.LineComment && (passwordLines[node.Line] || passwordLines[getLastLine(node)]) || mentionsPassword(*comment, passwords)) {
@@ -103,6 +107,40 @@ func redactNode(root *yaml.Node) bool {
 		}
 	})
 	return isChanged
+}
+
+// RedactFormerPasswords returns text, whose config is candidate, without the comments that
+// repeat a password which only committed has. Redact could no longer recognize them.
+func RedactFormerPasswords(text []byte, candidate, committed *Router) ([]byte, error) {
+	current := candidate.listPasswords()
+	former := slices.DeleteFunc(committed.listPasswords(), func(password string) bool {
+		_, isCurrent := slices.BinarySearch(current, password)
+		return isCurrent || !bytes.Contains(text, []byte(password))
+	})
+	if len(former) == 0 {
+		return text, nil
+	}
+	return rewriteText(text, func(text []byte) ([]byte, error) {
+		document, err := yamlfile.Parse("config", text)
+		if err != nil {
+			return nil, err
+		}
+		redactComments(document.Root, former, nil)
+		return document.Rewrite()
+	})
+}
+
+// listPasswords returns a sorted set.
+func (r *Router) listPasswords() []string {
+	passwords := []string{r.ISIS.Password}
+	for _, group := range r.PeerGroups {
+		passwords = append(passwords, group.Password)
+	}
+	for index := range r.Neighbors {
+		passwords = append(passwords, r.Neighbors[index].Password)
+	}
+	slices.Sort(passwords)
+	return slices.DeleteFunc(slices.Compact(passwords), func(password string) bool { return password == "" })
 }
 
 // getLastLine returns the line of the last value in node.

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/netip"
-	"reflect"
 	"strings"
 	"testing"
 )
@@ -91,7 +90,7 @@ func TestEveryPolicySettingSurvivesMarshal(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if parsed, err := Parse("marshaled", text); err != nil || !reflect.DeepEqual(parsed, router) {
+	if parsed, err := Parse("marshaled", text); err != nil || !hasEqualSettings(parsed, router) {
 		t.Fatalf("the config differs, with error %v:\n%s", err, text)
 	}
 	changed, _ := parseWithNeighbor("import: [p, ACCEPT], role: peer", "    - action: accept")

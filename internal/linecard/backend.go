@@ -22,9 +22,10 @@ const (
 
 // GetCardStatus implements api.CardBackend.
 func (c *card) GetCardStatus() api.CardStatus {
-	view, table := c.view.Load(), c.replica.GetStatus()
+	view, table, vote := c.view.Load(), c.replica.GetStatus(), c.node.GetStatus()
 	status := api.CardStatus{
 		Slot:            c.slot,
+		VotedRevision:   vote.GetVotedRevision(),
 		Epoch:           view.Epoch,
 		ProcessorLive:   view.ProcessorLive,
 		FIBEpoch:        table.Position.Epoch,

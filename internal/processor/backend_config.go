@@ -135,7 +135,7 @@ func describeRevision(entry configstore.Entry, status redundancy.Status) api.Rev
 	revision := api.Revision{Revision: entry.Revision, Epoch: status.Epoch, Time: entry.Time, RequestID: entry.RequestID}
 	revision.Comment, revision.User = cutUserTrailer(entry.Comment)
 	if status.Confirmation != nil && status.ConfigRevision == entry.Revision {
-		revision.ConfirmDeadline = status.Confirmation.Deadline
+		revision.ConfirmDeadline, revision.RollbackRevision = status.Confirmation.Deadline, status.Confirmation.Rollback.Revision
 	}
 	return revision
 }

@@ -38,6 +38,14 @@ func (p *processor) GetManagement() (settings api.ManagementSettings, changed <-
 	return settings, m.changed
 }
 
+func (p *processor) GetRevisionBound() uint64 {
+	status := p.node.GetStatus()
+	if p.describeRole(status).Role == api.RoleActive {
+		return status.ConfigRevision // It acknowledges a later one only after it has published the settings.
+	}
+	return status.GetVotedRevision()
+}
+
 // userTrailer separates the comment of a stored revision from its user. A client's comment has no line break.
 // A field of its own would need a new format version, after which no earlier release could open the history.
 const userTrailer = "\nby "

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -179,16 +180,35 @@ func (c *Commit) Undo(ctx context.Context, router Target, origin string) error {
 		return nil
 	}
 	latest := history[len(history)-1].Revision
-	if !current.isLatest(history) {
-		diff, err := router.DiffRollback(ctx, current.base)
-		if err == nil && len(diff.Changes) > 0 {
-			err = fmt.Errorf("a rollback to revision %d would also undo the later revision %d", current.base, latest)
-		}
+	request := api.CommitRequest{RollbackTo: current.base}
+	if request.RestoreDrain, err = hasDrain(ctx, router); err != nil {
 		return err
 	}
-	request := api.CommitRequest{
-		RequestID: current.id + "-rollback", RollbackTo: current.base, ExpectedRevision: latest,
-		Comment: fmt.Sprintf("fleet rollback to revision %d", current.base),
+	var warnings []string
+	if current.isLatest(history) {
+		request.RequestID, request.ExpectedRevision = current.id+"-rollback", latest
+		request.Comment = fmt.Sprintf("fleet rollback to revision %d", current.base)
+		err = repeatChange(ctx, func(ctx context.Context) (api.CommitResult, error) {
+			result, err := router.Commit(ctx, request)
+			warnings = result.Warnings
+			return result, err
+		})
+	} else {
+		var diff api.DiffResult
+		if diff, err = router.DiffCommit(ctx, request); err == nil && len(diff.Changes) > 0 {
+			err = fmt.Errorf("a rollback to revision %d would also undo the later revision %d", current.base, latest)
+		}
+		warnings = diff.Warnings
 	}
-	return repeatChange(ctx, func(ctx context.Context) (api.CommitResult, error) { return router.Commit(ctx, request) })
+	if err == nil && len(warnings) > 0 {
+		err = fmt.Errorf("%s; all other settings are those of revision %d", strings.Join(warnings, "; "), current.base)
+	}
+	return err
+}
+
+func hasDrain(ctx context.Context, router Target) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	summary, err := router.GetBGPSummary(ctx)
+	return len(summary.Drains) > 0, err
 }

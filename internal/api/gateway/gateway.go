@@ -6,7 +6,8 @@
 //
 // It runs in the supervisor, so no takeover moves the endpoint or closes a client's connection, and it
 // answers while both processors are dead. It holds no routing state. One goroutine for each processor
-// follows the committed settings, and a file keeps them for a start without processors.
+// follows the committed settings, and a file keeps them for a start without processors. They may be
+// outdated, so each request with a named token is checked against the other processes (tokens.go).
 package gateway
 
 import (
@@ -25,7 +26,6 @@ import (
 
 	"nsfr/internal/api"
 	"nsfr/internal/chassis/fabric"
-	"nsfr/internal/config"
 	"nsfr/internal/platform/atomicfile"
 	"nsfr/internal/platform/wait"
 )
@@ -108,7 +108,7 @@ func (g *gateway) saveSettings() {
 			err = atomicfile.Write(g.getSettingsPath(), content)
 		}
 		if err != nil {
-			os.Remove(g.getSettingsPath()) // It may hold a revoked token.
+			os.Remove(g.getSettingsPath()) // It may name an abandoned endpoint.
 			g.options.Logger.Warn("cannot save the management settings", "error", err)
 		}
 	}
@@ -141,7 +141,8 @@ func (g *gateway) applySettings(settings api.ManagementSettings) (applied uint64
 		return 0, ""
 	}
 	g.settings.Store(&settings)
-	if !settings.Equal(current.Management) || settings.Revision < current.Revision {
+	// The saved tokens count only if their revision is the latest.
+	if !settings.Equal(current.Management) || settings.Revision != current.Revision && settings.Listen.IsValid() {
 		g.needsSave.Notify()
 	}
 	g.moveListener()
@@ -189,8 +190,7 @@ func (g *gateway) listen(address netip.AddrPort) (err error) {
 }
 
 func (g *gateway) serve(listener net.Listener) {
-	listTokens := func() []config.Token { return g.settings.Load().Tokens }
-	if err := api.ServeGateway(g.ctx, listener, g.options, listTokens, g.handler); err != nil {
+	if err := api.ServeGateway(g.ctx, listener, g.options, g, g.handler); err != nil {
 		g.options.Logger.Error("the management endpoint has failed", "error", err)
 		g.mutex.Lock()
 		defer g.mutex.Unlock()

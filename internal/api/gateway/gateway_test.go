@@ -19,7 +19,13 @@ import (
 // idleCard answers only for its status.
 type idleCard struct{ api.CardBackend }
 
-func (idleCard) GetCardStatus() api.CardStatus                { return api.CardStatus{Ready: true} }
+// votedRevision is that of every idleCard.
+const votedRevision = 1
+
+func (idleCard) GetCardStatus() api.CardStatus {
+	return api.CardStatus{Ready: true, VotedRevision: votedRevision}
+}
+
 func (idleCard) LookupFIBBatch([]netip.Prefix) []api.FIBEntry { return nil }
 
 type testGateway struct {
@@ -27,21 +33,25 @@ type testGateway struct {
 	http *http.Client
 }
 
-// startGateway serves a router of which only card 0 runs.
+// startGateway serves a router of which only the cards 0, 2 and 3 run.
 func startGateway(t *testing.T) testGateway {
 	credentials, err := fabric.GenerateCredentials()
 	if err != nil {
 		t.Fatal(err)
 	}
-	chassis := config.Chassis{CardCount: 2, API: netip.AddrPortFrom(testutil.AllocateAddress(), 17800)}
-	options := api.ServerOptions{Chassis: chassis, Member: fabric.CardMember(0), Credentials: credentials}
+	chassis := config.Chassis{CardCount: 4, API: netip.AddrPortFrom(testutil.AllocateAddress(), 17800)}
+	options := api.ServerOptions{Chassis: chassis, Credentials: credentials}
 	options.Logger = slog.New(slog.DiscardHandler)
-	go func() { _ = api.Serve(t.Context(), options, api.NewCardHandler(idleCard{})) }() // The wait below fails too.
 	client, _ := api.NewClient(chassis, credentials)
-	testutil.WaitUntil(t, "the card", func() bool {
-		_, err := client.GetCardStatus(context.Background(), 0)
-		return err == nil
-	})
+	for _, slot := range []int{0, 2, 3} {
+		cardOptions := options
+		cardOptions.Member = fabric.CardMember(slot)
+		go func() { _ = api.Serve(t.Context(), cardOptions, api.NewCardHandler(idleCard{})) }() // The wait below fails too.
+		testutil.WaitUntil(t, "the card", func() bool {
+			_, err := client.GetCardStatus(context.Background(), slot)
+			return err == nil
+		})
+	}
 	options.StateDirectory = t.TempDir()
 	tlsConfig, _ := credentials.NewClientTLSConfig()
 	return testGateway{newGateway(t.Context(), options, client), &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}}
@@ -83,7 +93,7 @@ func TestRolesLimitRequests(t *testing.T) {
 		{"r", "GET /processes/card-0/v1/card", 200},
 		{"r", "POST /processes/card-0/v1/fib/lookup", 200},
 		{"r", "GET /processes/card-1/v1/card", 502},
-		{"r", "GET /processes/card-2/v1/card", 404},
+		{"r", "GET /processes/card-4/v1/card", 404},
 		{"r", "GET /v1/bgp/summary", 503},
 		{"r", "POST /v1/config/diff", 403},
 		{"r", "POST /processes/processor-0/v1/switchover", 403},

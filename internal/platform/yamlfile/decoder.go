@@ -134,8 +134,8 @@ func (d *decoder) decodeMapping(node *yaml.Node, target reflect.Value, setNames 
 		} else {
 			err = d.countNode(key, 0)
 		}
-		if errors.Is(err, errUnknownField) && node.Style&yaml.FlowStyle != 0 && isNull(value) { // The key may be the end of a password.
-			return d.errorf(key, `an entry has an unknown key and no value (inside braces, a value that contains "," needs quotes)`)
+		if errors.Is(err, errUnknownField) && mayEndPassword(node, value) {
+			return d.errorf(key, "%w", errKeyWithoutValue)
 		} else if err != nil {
 			return err
 		}

@@ -29,16 +29,17 @@ type MergeResult struct {
 //
 // Mappings are merged entry by entry, and an explicit null removes an entry. The items of a list whose element
 // type is in itemKeys are matched by the named field, and "delete: true" removes one. Any other value is replaced.
-// Aliases are expanded first, so that a change affects only the field that it names. Errors call the change name.
+// Aliases and the shorthands of a Union are expanded first, so that a change affects only the fields that it names.
+// Errors call the change name.
 func Merge(base []byte, name string, change []byte, schema reflect.Type, itemKeys map[reflect.Type]string) (*MergeResult, error) {
 	if err := CheckEntryCount(name, change); err != nil {
 		return nil, err
 	}
-	changeDocument, err := parseExpanded(name, change)
+	changeDocument, err := parseExpanded(name, change, schema)
 	if err != nil {
 		return nil, err
 	}
-	document, err := parseExpanded("the committed file", base)
+	document, err := parseExpanded("the committed file", base, schema)
 	if err != nil {
 		return nil, err
 	}
@@ -59,13 +60,15 @@ func newMergeError(node *yaml.Node, path Path, format string, arguments ...any) 
 }
 
 // parseExpanded is Parse for a tree without aliases and merge keys.
-func parseExpanded(name string, text []byte) (*Document, error) {
+func parseExpanded(name string, text []byte, schema reflect.Type) (*Document, error) {
 	document, err := Parse(name, text)
 	if err != nil {
 		return nil, err
 	}
 	e := expander{targets: FindAliasTargets(document.Root), remainingNodeCount: len(text) + maximumAliasedNodeCount}
-	document.Root, err = e.expandNode(document.Root, 0)
+	if document.Root, err = e.expandNode(document.Root, 0); err == nil {
+		inlineMergeSources(resolve(document.Root), schema)
+	}
 	return document, document.Locate(err)
 }
 
@@ -97,20 +100,48 @@ func (e *expander) expandNode(node *yaml.Node, depth int) (*yaml.Node, error) {
 			return nil, err
 		}
 	}
-	sources := listMergeSources(&copied)
-	for index := len(copied.Content) - 2; index >= 0 && len(sources) > 0; index -= 2 {
-		if isMergeKey(copied.Content[index]) {
-			copied.Content = slices.Delete(copied.Content, index, index+2)
+	return &copied, nil
+}
+
+// inlineMergeSources replaces the merge keys below node, which has no aliases and describes a value of schema.
+func inlineMergeSources(node *yaml.Node, schema reflect.Type) {
+	for schema.Kind() == reflect.Pointer {
+		schema = schema.Elem()
+	}
+	if schema.Kind() == reflect.Slice && node.Kind == yaml.SequenceNode {
+		for _, item := range node.Content {
+			inlineMergeSources(item, schema.Elem())
 		}
 	}
-	for _, source := range sources {
-		for key, value := range IterateEntries(source) {
-			if findEntry(&copied, normalizeFieldName(key.Value), normalizeFieldName) < 0 {
-				copied.Content = append(copied.Content, key, value)
+	if schema.Kind() != reflect.Struct && schema.Kind() != reflect.Map {
+		return
+	}
+	normalize, sources := selectKeyNormalizer(schema), listMergeSources(node)
+	for index := len(node.Content) - 2; index >= 0 && node.Kind == yaml.MappingNode; index -= 2 {
+		if key := node.Content[index]; isMergeKey(key) {
+			node.Content = slices.Delete(node.Content, index, index+2)
+		} else if value := node.Content[index+1]; len(value.Content) > 0 {
+			if valueType, err := findValueType(schema, normalize(key.Value)); err == nil {
+				inlineMergeSources(value, valueType)
 			}
 		}
 	}
-	return &copied, nil
+	for _, source := range sources {
+		inlineMergeSources(source, schema)
+		for key, value := range IterateEntries(source) {
+			if findEntry(node, normalize(key.Value), normalize) < 0 {
+				node.Content = append(node.Content, key, value)
+			}
+		}
+	}
+}
+
+// selectKeyNormalizer returns the function whose results are equal for equivalent keys in a mapping of schema.
+func selectKeyNormalizer(schema reflect.Type) func(string) string {
+	if schema.Kind() == reflect.Struct {
+		return normalizeFieldName
+	}
+	return func(key string) string { return key }
 }
 
 // findEntry returns the index in mapping.Content of the key whose normalized form is name, or -1.
@@ -137,6 +168,9 @@ func (m merger) mergeValues(path Path, base, change *yaml.Node, schema reflect.T
 	for schema.Kind() == reflect.Pointer {
 		schema = schema.Elem()
 	}
+	if base != nil && base.Kind != change.Kind && (base.Kind == yaml.MappingNode || change.Kind == yaml.MappingNode) {
+		base, change = expandShorthand(base, schema), expandShorthand(change, schema)
+	}
 	if base == nil || base.Kind != change.Kind {
 		base = &yaml.Node{Kind: change.Kind, Style: change.Style}
 	}
@@ -151,11 +185,7 @@ func (m merger) mergeValues(path Path, base, change *yaml.Node, schema reflect.T
 }
 
 func (m merger) mergeMappings(path Path, base, change *yaml.Node, schema reflect.Type) error {
-	normalize := func(key string) string { return key }
-	if schema.Kind() == reflect.Struct {
-		normalize = normalizeFieldName
-	}
-	lineByName := map[string]int{}
+	normalize, lineByName := selectKeyNormalizer(schema), map[string]int{}
 	for key, value := range IterateEntries(change) {
 		name := normalize(key.Value)
 		if line, isRepeated := lineByName[name]; isRepeated {
@@ -163,14 +193,17 @@ func (m merger) mergeMappings(path Path, base, change *yaml.Node, schema reflect
 		}
 		lineByName[name] = key.Line
 		valueType, err := findValueType(schema, name)
-		if err != nil {
+		if err != nil && mayEndPassword(change, value) {
+			return newMergeError(key, path, "%w", errKeyWithoutValue)
+		} else if err != nil {
 			return newMergeError(key, path, "%w", err)
 		}
 		if isNull(value) && value.Value == "" {
 			return newMergeError(key, path.With(name), "the value is missing: write null to remove the field")
 		}
 		index := findEntry(base, name, normalize)
-		if index < 0 {
+		isNew := index < 0
+		if isNew {
 			if isNull(value) && schema.Kind() == reflect.Map {
 				m.addWarning(path, "no entry has the name %q, so null removes nothing", name)
 			}
@@ -181,8 +214,9 @@ func (m merger) mergeMappings(path Path, base, change *yaml.Node, schema reflect
 			return err
 		}
 		base.Content[index+1] = merged
-		// A collection from which the change has removed everything is an omitted one.
-		if isNull(value) || len(value.Content) > 0 && len(merged.Content) == 0 {
+		// The presence of a map's entry, or of an optional value, is a setting itself, which the removal of its fields must not change.
+		hasPresence := !isNew && (schema.Kind() == reflect.Map || valueType.Kind() == reflect.Pointer)
+		if isNull(value) || len(value.Content) > 0 && len(merged.Content) == 0 && !hasPresence {
 			base.Content = slices.Delete(base.Content, index, index+2)
 		}
 	}

@@ -16,6 +16,13 @@ var (
 
 var errJoinedPassword = errors.New(`the value is invalid, and is not shown because it seems to include a password: a "," or a line break must precede that key, and ": " must follow it`)
 
+var errKeyWithoutValue = errors.New(`an entry has an unknown key and no value (inside braces, a value that contains "," needs quotes)`)
+
+// mayEndPassword reports whether the unknown key of value in mapping may be the part of a password that follows a comma.
+func mayEndPassword(mapping, value *yaml.Node) bool {
+	return mapping.Style&yaml.FlowStyle != 0 && isNull(value)
+}
+
 // hidePassword removes what follows the word "password" in a key or a value.
 func hidePassword(text string) string {
 	return joinedPassword.ReplaceAllString(text, "${1}<redacted>")

@@ -31,3 +31,22 @@ func (d *decoder) decodeUnion(node *yaml.Node, target reflect.Value) (isDecoded 
 	}
 	return true, nil
 }
+
+// expandShorthand returns the mapping for which node stands, if it is another form of a Union that is a
+// struct. It returns any other node itself, and also an invalid or empty one, which the decoder then reports.
+func expandShorthand(node *yaml.Node, schema reflect.Type) *yaml.Node {
+	value := reflect.New(schema)
+	if _, isUnion := value.Interface().(Union); !isUnion || schema.Kind() != reflect.Struct || node.Kind == yaml.MappingNode {
+		return node
+	}
+	document := Document{Root: node}
+	if document.DecodeNode(node, nil, value.Interface()) != nil || value.Elem().IsZero() {
+		return node
+	}
+	var e encoder
+	mapping := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle, Line: node.Line, LineComment: node.LineComment}
+	if mapping.Content = e.encodeFields(value.Elem()); e.err != nil || e.fillScalarNodes() != nil {
+		return node
+	}
+	return mapping
+}
