@@ -26,7 +26,8 @@ func TestProcessorThatHasVotedForALaterRevisionAcceptsNoToken(t *testing.T) {
 
 func TestCommitFailsIfItsTokenIsRevokedAfterTheHeader(t *testing.T) {
 	h := &processorHandler{backend: newMemoryBackend(0)}
-	ctx := context.WithValue(t.Context(), tokenKey{}, config.Token{Name: "alice", Role: config.RoleAdmin, SHA256: config.HashToken("secret")})
+	token := config.Token{Name: "alice", Role: config.RoleAdmin, SHA256: config.HashToken("secret")}
+	ctx := context.WithValue(t.Context(), tokenKey{}, token)
 	if _, err := h.planCommit(ctx, CommitRequest{Text: "name: changed", Merge: true}); !errors.Is(err, ErrUnauthorized) {
 		t.Errorf("the commit has the error %v, expected ErrUnauthorized", err)
 	}

@@ -25,6 +25,8 @@ import (
 type Backend interface {
 	// GetRole must not block: clients call it to find the active processor.
 	GetRole() ProcessorRole
+	// ConfirmEpoch returns ErrNotActive if this processor acts as the active one, but another may have replaced it.
+	ConfirmEpoch(ctx context.Context) error
 	GetRedundancy(ctx context.Context) (Redundancy, error)
 	// Switchover makes this processor resign, or returns ErrRefused with the reason.
 	Switchover(ctx context.Context) error

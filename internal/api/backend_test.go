@@ -69,6 +69,8 @@ func newTestRoute() *Route {
 
 func (b *memoryBackend) GetRole() ProcessorRole { return b.role }
 
+func (*memoryBackend) ConfirmEpoch(context.Context) error { return nil }
+
 func (b *memoryBackend) GetRedundancy(context.Context) (Redundancy, error) {
 	return Redundancy{ProcessorRole: b.role, Cards: []CardState{{}}, Recovery: &Recovery{}, Switchovers: []Switchover{
 		{Time: time.Now().Add(-time.Hour), Failure: true},

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -18,11 +19,15 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
 	"nsfr/internal/platform/statefile"
+	"nsfr/internal/platform/tcp"
 )
 
 // responseTimeout bounds a request whose context has no earlier deadline. For
 // a dump it bounds only the wait for the first byte.
 const responseTimeout = time.Minute
+
+// machineSilenceTimeout concerns the kernel of a machine, which also answers for a slow or paused process.
+const machineSilenceTimeout = 4 * time.Second
 
 // Client calls the API of one router. It is safe for concurrent use. Requests
 // that name no process go to the active processor. It sends the token only over
@@ -43,7 +48,24 @@ func NewClient(chassis config.Chassis, credentials fabric.Credentials) (*Client,
 	if err != nil {
 		return nil, err
 	}
-	return &Client{chassis: chassis, token: credentials.Token, transport: newTransport(tlsConfig)}, nil
+	transport := newTransport(tlsConfig)
+	if chassis.HasMachines() {
+		transport.DialContext = dialMachine
+	}
+	return &Client{chassis: chassis, token: credentials.Token, transport: transport}, nil
+}
+
+// dialMachine returns a connection that fails if the machine at address loses power, which closes none.
+func dialMachine(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: machineSilenceTimeout}
+	connection, err := dialer.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	if err := tcp.SetSilenceTimeout(connection, machineSilenceTimeout); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return connection, nil
 }
 
 func newTransport(tlsConfig *tls.Config) *http.Transport {
@@ -133,6 +155,9 @@ func (c *Client) sendRequest(ctx context.Context, peer, address string, body any
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", contentTypeJSON)
+	if ctx.Value(currentEpochKey{}) != nil {
+		request.Header.Set(currentEpochHeader, "true")
+	}
 	if body != nil {
 		request.Header.Set(userHeader, getOwnUserName())
 	}

@@ -18,7 +18,14 @@ const (
 	cancellationDelay = 100 * time.Millisecond
 
 	stateNotRunning = "not running"
+
+	// currentEpochHeader makes an active processor confirm its epoch before it answers. One that
+	// is cut off learns only up to a second later that it has been replaced.
+	currentEpochHeader = "Nsfr-Current-Epoch"
 )
+
+// currentEpochKey marks the context of the requests that get currentEpochHeader.
+type currentEpochKey struct{}
 
 // inactiveRoleError is the answer of a processor that has another role.
 type inactiveRoleError Role
@@ -45,7 +52,7 @@ func queryActive[Result any](ctx context.Context, c *Client, path string) (resul
 	}
 	ctx, endSearch := context.WithTimeout(ctx, discoveryTimeout)
 	defer endSearch()
-	requestContext, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	requestContext, cancelRequests := context.WithCancel(context.WithValue(context.WithoutCancel(ctx), currentEpochKey{}, true))
 	defer time.AfterFunc(cancellationDelay, cancelRequests)
 
 	answers := make(chan processorAnswer[Result]) // Never closed: the senders stop with ctx.

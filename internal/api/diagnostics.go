@@ -6,12 +6,14 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/config"
 	"nsfr/internal/platform/crashreport"
 	"nsfr/internal/platform/logqueue"
 )
@@ -19,12 +21,17 @@ import (
 // crashQueryTimeout limits how long a paused process delays ListCrashes.
 const crashQueryTimeout = time.Second
 
+// reportsForMachine reports whether member serves all crash reports of its machine, including those of the supervisor.
+func reportsForMachine(chassis *config.Chassis, member fabric.Member) bool {
+	return chassis.HasMachines() && (member.IsProcessor() || member.Slot() == 0)
+}
+
 // addDiagnosticRoutes serves the files about one process, so that a client needs no access to its machine.
 func (s *server) addDiagnosticRoutes(options ServerOptions) {
 	handleQuery(s, "GET /v1/crashes", func(*http.Request) ([]crashreport.Report, error) {
 		process := options.Member.String()
-		if options.Chassis.HasMachines() && (options.Member.IsProcessor() || options.Member.Slot() == 0) {
-			process = "" // It speaks for the supervisor of its machine too.
+		if reportsForMachine(&options.Chassis, options.Member) {
+			process = ""
 		}
 		return crashreport.Load(filepath.Dir(filepath.Clean(options.StateDirectory)), process)
 	})
@@ -49,11 +56,22 @@ func (c *Client) ListMembers() (members []fabric.Member) {
 }
 
 // ListCrashes returns the crash reports of the router, newest first: those in the local state directory,
-// which needs no running process, and those of each process that answers.
-func (c *Client) ListCrashes(ctx context.Context) (reports []crashreport.Report, err error) {
+// which needs no running process, and those of each process that answers. Another machine
+// that does not answer gets a report with CauseUnreachable.
+func (c *Client) ListCrashes(ctx context.Context) ([]crashreport.Report, error) {
 	if c.isRemote() {
 		return decodeResponse[[]crashreport.Report](c.sendToGateway(ctx, "/v1/crashes", nil))
 	}
+	return c.collectCrashes(ctx, c.ListMembers())
+}
+
+// hasLocalDirectory reports whether the files of member are on this machine.
+func (c *Client) hasLocalDirectory(member fabric.Member) bool {
+	_, err := os.Stat(filepath.Join(c.stateDirectory, member.String()))
+	return c.stateDirectory != "" && err == nil
+}
+
+func (c *Client) collectCrashes(ctx context.Context, members []fabric.Member) (reports []crashreport.Report, err error) {
 	if c.stateDirectory != "" {
 		if reports, err = crashreport.Load(c.stateDirectory, ""); err != nil {
 			return nil, err
@@ -61,11 +79,19 @@ func (c *Client) ListCrashes(ctx context.Context) (reports []crashreport.Report,
 	}
 	ctx, cancel := context.WithTimeout(ctx, crashQueryTimeout)
 	defer cancel()
-	members := c.ListMembers()
 	answers := make([][]crashreport.Report, len(members))
 	var queries sync.WaitGroup
 	for index, member := range members {
-		queries.Go(func() { answers[index], _ = decodeResponse[[]crashreport.Report](c.Open(ctx, member, "/v1/crashes")) })
+		queries.Go(func() {
+			var err error
+			answers[index], err = decodeResponse[[]crashreport.Report](c.Open(ctx, member, "/v1/crashes"))
+			if err != nil && reportsForMachine(&c.chassis, member) && !c.hasLocalDirectory(member) {
+				answers[index] = []crashreport.Report{{
+					Process: member.String(), Time: time.Now(), Cause: crashreport.CauseUnreachable, Detail: err.Error(),
+					Effect: &crashreport.Effect{Summary: "unknown: run `nsfr show crashes` on its machine"},
+				}}
+			}
+		})
 	}
 	queries.Wait()
 	reports = append(slices.Concat(answers...), reports...) // The later reads come first, and may have the effect.

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 
 	"nsfr/internal/config"
 )
@@ -13,6 +14,8 @@ type DrainedTarget struct {
 	Name string `json:"name"`
 	// Ports lists those that carry its traffic.
 	Ports []string `json:"ports"`
+	// LoopbackNeighbor is set for such a target. Ports then lists all IS-IS links, since no counter tells its traffic from theirs.
+	LoopbackNeighbor netip.Addr `json:"loopback_neighbor,omitzero"`
 	// IsEvaluating is set while a commit, such as that of the drain, has yet to reach some routes.
 	IsEvaluating bool `json:"evaluating,omitempty"`
 }
@@ -43,10 +46,15 @@ func ListDrainedTargets(drain config.Drain, router *config.Router) (targets []Dr
 		addTarget("neighbor "+address.String(), func(port *config.Port) bool {
 			if neighbor == nil {
 				return false // It waits for an ID.
+			} else if neighbor.IsLoopback() {
+				return port.HasAdjacency()
 			}
 			// The traffic of a route server's clients is on the base port.
 			return port.Name == neighbor.Port || !*neighbor.EnforceFirstAS && port.Name == router.FindPort(neighbor.Port).Ethernet.Interface
 		})
+		if neighbor != nil && neighbor.IsLoopback() {
+			targets[len(targets)-1].LoopbackNeighbor = address
+		}
 	}
 	return targets
 }

@@ -28,7 +28,7 @@ func NewProcessorHandler(backend Backend) Handler {
 }
 
 func (h *processorHandler) addRoutes(s *server) {
-	h.logger = s.logger
+	h.logger, s.confirmEpoch = s.logger, h.backend.ConfirmEpoch
 	h.addManagementRoutes(s)
 	handleQuery(s, "GET /v1/role", func(*http.Request) (ProcessorRole, error) { return h.backend.GetRole(), nil })
 	handleQuery(s, "GET /v1/redundancy", passContext(h.backend.GetRedundancy))
@@ -121,6 +121,9 @@ func (h *processorHandler) clearNeighbor(request *http.Request, body clearReques
 	}
 	if !slices.Contains([]ClearMode{ClearSoft, ClearGraceful, ClearHard}, body.Mode) {
 		return struct{}{}, Errorf(ErrInvalid, "mode %q is not soft, graceful or hard", body.Mode)
+	}
+	if err := h.backend.ConfirmEpoch(request.Context()); err != nil {
+		return struct{}{}, err
 	}
 	h.logger.Info("clear requested", "neighbor", address, "mode", body.Mode, "user", GetUser(request.Context()))
 	return struct{}{}, h.backend.ClearNeighbor(request.Context(), address, body.Mode)

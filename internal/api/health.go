@@ -5,6 +5,9 @@ import (
 	"errors"
 	"net/netip"
 	"time"
+
+	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/platform/crashreport"
 )
 
 // healthTimeout is short, so that a router without an active processor says so before a fleet command gives up on it.
@@ -22,12 +25,16 @@ type Health struct {
 	// UnprotectedCount counts the established sessions that a takeover would interrupt, with nonstop routing.
 	UnprotectedCount int  `json:"unprotected_count"`
 	IsRecovering     bool `json:"is_recovering"`
-	// LastFailureTime is that of the last unplanned switchover.
+	// LastFailureTime is that of the last unplanned switchover or crash of a processor.
 	LastFailureTime     time.Time `json:"last_failure_time,omitzero"`
 	UnsynchronizedCards []int     `json:"unsynchronized_cards"`
 	PrefixCount         int       `json:"prefix_count"`
-	// AdjacencyCount counts the links in the router's own LSPs.
+	// AdjacencyCount counts the neighbors in the router's own LSPs, which merge parallel links.
 	AdjacencyCount int `json:"adjacency_count"`
+	// UpCircuitCount is that of ISISDatabase.
+	UpCircuitCount *int `json:"up_circuit_count,omitempty"`
+	// LacksNonstopRouting is set if the config makes every takeover close the connections.
+	LacksNonstopRouting bool `json:"lacks_nonstop_routing,omitempty"`
 	// Sessions omits those that the config keeps down.
 	Sessions []SessionHealth `json:"sessions"`
 }
@@ -59,17 +66,33 @@ func (c *Client) GetHealth(ctx context.Context) (Health, error) {
 		isisError = nil
 	}
 	health := summarizeHealth(&redundancy, &summary)
-	health.Version = process.Version
+	health.Version, health.UpCircuitCount = process.Version, database.UpCircuitCount
+	if crashTime := c.findLastProcessorCrash(ctx); crashTime.After(health.LastFailureTime) {
+		health.LastFailureTime = crashTime
+	}
 	for _, lsp := range database.LSPs {
 		health.AdjacencyCount += len(lsp.Neighbors)
 	}
 	return health, errors.Join(processError, summaryError, isisError)
 }
 
+// findLastProcessorCrash returns the zero time if no report is readable.
+func (c *Client) findLastProcessorCrash(ctx context.Context) time.Time {
+	reports, _ := c.collectCrashes(ctx, c.ListMembers()[:fabric.ProcessorCount]) // A failed disk shows in Health.Ready.
+	for _, report := range reports {
+		member, err := fabric.ParseMember(report.Process)
+		if err == nil && member.IsProcessor() && report.Cause != crashreport.CauseUnreachable {
+			return report.Time
+		}
+	}
+	return time.Time{}
+}
+
 func summarizeHealth(redundancy *Redundancy, summary *BGPSummary) Health {
 	health := Health{
 		Name: summary.Name, Revision: redundancy.ConfigRevision, Ready: redundancy.Ready, Reason: redundancy.Reason,
 		StandbySynchronized: redundancy.StandbySynchronized,
+		LacksNonstopRouting: !redundancy.NonstopRouting,
 		UnprotectedCount:    len(redundancy.UnprotectedSessions),
 		IsRecovering:        redundancy.Recovery == nil || redundancy.Recovery.InProgress,
 	}

@@ -44,6 +44,8 @@ type ISISDatabase struct {
 	OriginatedCount    uint64 `json:"originated_count"`
 	// SupersededCount counts own LSPs that arrived in a newer version. It keeps growing if another router has the same system ID.
 	SupersededCount uint64 `json:"superseded_count"`
+	// UpCircuitCount counts the links whose adjacency is up. It is nil if the processor does not say.
+	UpCircuitCount *int `json:"up_circuit_count,omitempty"`
 	// DropCounts counts the LSPs and SNPs that the processor has discarded, by cause.
 	DropCounts map[string]uint64 `json:"drop_counts"`
 	LSPs       []LSP             `json:"lsps"`

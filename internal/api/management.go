@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -50,23 +51,37 @@ type TokenInfo struct {
 	Role config.TokenRole `json:"role"`
 }
 
+// GatewayReport says which revision the gateway has applied, or 0.
+type GatewayReport struct {
+	Revision uint64
+	// Problem, unless empty, says why Listen is not the endpoint of that revision.
+	Problem string
+	Listen  netip.AddrPort
+}
+
 // gatewayState is what the gateway has last reported to a processor.
 type gatewayState struct {
-	mutex    sync.Mutex
-	revision uint64
-	problem  string
+	mutex  sync.Mutex
+	report GatewayReport
 	// changed is nil, or is closed at the next report.
 	changed chan struct{}
 }
 
-func (g *gatewayState) update(revision uint64, problem string) {
+func (g *gatewayState) update(report GatewayReport) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.revision, g.problem = revision, problem
+	g.report = report
 	if g.changed != nil {
 		close(g.changed)
 		g.changed = nil
 	}
+}
+
+// getListen returns the endpoint that the gateway has reported, or else configured.
+func (g *gatewayState) getListen(configured netip.AddrPort) netip.AddrPort {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return cmp.Or(g.report.Listen, configured)
 }
 
 // waitForRevision returns, within gatewayTimeout, why the gateway does not serve the settings of revision, or "".
@@ -78,7 +93,7 @@ func (g *gatewayState) waitForRevision(ctx context.Context, revision uint64) (pr
 		if g.changed == nil {
 			g.changed = make(chan struct{})
 		}
-		isApplied, problem, changed := g.revision >= revision, g.problem, g.changed
+		isApplied, problem, changed := g.report.Revision >= revision, g.report.Problem, g.changed
 		g.mutex.Unlock()
 		if isApplied {
 			return problem
@@ -144,13 +159,14 @@ func (h *processorHandler) watchManagement(request *http.Request) (ManagementSet
 	if err != nil {
 		return ManagementSettings{}, Errorf(ErrInvalid, "parameter applied: %v", err)
 	}
-	h.gateway.update(applied, query.Get("problem"))
+	listen, _ := netip.ParseAddrPort(query.Get("listen")) // The gateway may have none.
+	h.gateway.update(GatewayReport{Revision: applied, Problem: query.Get("problem"), Listen: listen})
 	if settings, changed := h.backend.GetManagement(); settings.Revision == applied {
 		select {
 		case <-changed:
 		case <-time.After(managementWatchTimeout):
 		case <-request.Context().Done():
-			h.gateway.update(0, "")
+			h.gateway.update(GatewayReport{})
 		}
 	}
 	settings, _ := h.backend.GetManagement()
@@ -158,10 +174,11 @@ func (h *processorHandler) watchManagement(request *http.Request) (ManagementSet
 	return settings, nil
 }
 
-// WatchManagement reports to the processor in slot that the gateway has applied a revision, with problem. It returns
-// when that processor has another revision, or after a while.
-func (c *Client) WatchManagement(ctx context.Context, slot int, applied uint64, problem string) (ManagementSettings, error) {
-	query := url.Values{"applied": {strconv.FormatUint(applied, 10)}, "problem": {problem}}
+// WatchManagement sends report to the processor in slot. It returns when that processor has another revision, or after a while.
+func (c *Client) WatchManagement(ctx context.Context, slot int, report GatewayReport) (ManagementSettings, error) {
+	query := url.Values{
+		"applied": {strconv.FormatUint(report.Revision, 10)}, "problem": {report.Problem}, "listen": {report.Listen.String()},
+	}
 	return decodeResponse[ManagementSettings](c.Open(ctx, fabric.ProcessorMember(slot), managementWatchPath+"?"+query.Encode()))
 }
 
@@ -185,6 +202,8 @@ type listenChange struct {
 func (h *processorHandler) checkListen(ctx context.Context, change listenChange) error {
 	if change.Before == change.After || !change.After.IsValid() {
 		return nil
+	} else if change.Before = h.gateway.getListen(change.Before); change.Before == change.After {
+		return nil // The gateway has kept it, because the configured one has failed.
 	} else if !h.options.Chassis.HasMachines() {
 		return change.check()
 	}

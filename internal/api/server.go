@@ -117,13 +117,15 @@ type connectionKey struct{}
 type server struct {
 	mux *http.ServeMux
 	// token is the router's own, and tokens, unless nil, has the named ones.
-	token      []byte
-	tokens     TokenSource
-	options    ServerOptions
-	logger     *slog.Logger
-	releases   release.Store
-	dumpSlots  *semaphore.Weighted
-	bodyMemory *semaphore.Weighted
+	token  []byte
+	tokens TokenSource
+	// confirmEpoch is nil, or Backend.ConfirmEpoch.
+	confirmEpoch func(context.Context) error
+	options      ServerOptions
+	logger       *slog.Logger
+	releases     release.Store
+	dumpSlots    *semaphore.Weighted
+	bodyMemory   *semaphore.Weighted
 }
 
 func newServer(options ServerOptions, handler Handler) *server {
@@ -184,6 +186,12 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if _, err := url.ParseQuery(request.URL.RawQuery); err != nil {
 		WriteError(writer, Errorf(ErrInvalid, "query %q: %v", request.URL.RawQuery, err))
 		return
+	}
+	if s.confirmEpoch != nil && request.Header.Get(currentEpochHeader) != "" {
+		if err := s.confirmEpoch(ctx); err != nil {
+			WriteError(writer, err)
+			return
+		}
 	}
 	s.mux.ServeHTTP(writer, request.WithContext(ctx))
 }

@@ -144,28 +144,34 @@ func addMergeFlag(command *cobra.Command) *bool {
 
 // readConfigText returns the text to submit for the config file at path.
 func readConfigText(path string) (string, error) {
-	text, err := config.ReadFile(path)
-	if err == nil && !utf8.Valid(text) { // JSON would replace the invalid bytes.
-		_, parseError := yamlfile.Parse(path, text)
+	file, err := readConfigFile(path)
+	return string(file.Text), err
+}
+
+func readConfigFile(path string) (config.File, error) {
+	file, err := config.ReadFile(path)
+	if err == nil && !utf8.Valid(file.Text) { // JSON would replace the invalid bytes.
+		_, parseError := yamlfile.Parse(path, file.Text)
 		err = cmp.Or(parseError, fmt.Errorf("%s is not UTF-8", path))
 	}
-	return string(text), err
+	return file, err
 }
 
 // submitFile passes the text of a config file to submit, and leaves its validation
 // to the router. It parses only an invalid text, for an error that names the file.
 func submitFile[Result any](path string, isMerge bool, submit func(text string) (Result, error)) (result Result, err error) {
-	text, err := readConfigText(path)
+	file, err := readConfigFile(path)
 	if err != nil {
 		return result, err
 	}
+	text := string(file.Text)
 	result, err = submit(text)
 	if !errors.Is(err, api.ErrInvalid) {
 		return result, err
 	} else if isMerge {
-		return result, api.Errorf(api.ErrInvalid, "%s", locateChangeErrors(err.Error(), path, text))
+		return result, api.Errorf(api.ErrInvalid, "%s", locateChangeErrors(err.Error(), file))
 	}
-	_, _, parseError := config.Load(path)
+	_, parseError := file.Parse()
 	if err = cmp.Or(parseError, err); isPartialConfig(text) {
 		err = fmt.Errorf("%w\nif %s holds only the settings to change, pass --merge", err, path)
 	}
@@ -183,11 +189,11 @@ func isPartialConfig(text string) bool {
 }
 
 // locateChangeErrors gives the errors in message that are about the submitted text the name and the lines of
-// the file at path. Those lines differ if the file has a list that names files.
-func locateChangeErrors(message, path, text string) string {
-	sourceText, _ := yamlfile.ReadFile(path) // The lines then stay those of text.
-	source, sourceError := yamlfile.Parse(path, sourceText)
-	submitted, submittedError := yamlfile.Parse(path, []byte(text))
+// file. Those lines differ if the file has a list that names files.
+func locateChangeErrors(message string, file config.File) string {
+	path := file.Path
+	source, sourceError := yamlfile.Parse(path, file.Source)
+	submitted, submittedError := yamlfile.Parse(path, file.Text)
 	location := regexp.MustCompile(`(?m)^` + api.ChangeName + `:\d*`)
 	return location.ReplaceAllStringFunc(message, func(match string) string {
 		lineText := strings.TrimPrefix(match, api.ChangeName+":")

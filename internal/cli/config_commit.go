@@ -94,7 +94,8 @@ func newConfigConfirmCommand() *cobra.Command {
 		if err != nil {
 			return api.Revision{}, err
 		}
-		return call.client.ConfirmRevision(ctx, rand.Text(), revision)
+		requestID := rand.Text()
+		return api.RetryChange(ctx, func() (api.Revision, error) { return call.client.ConfirmRevision(ctx, requestID, revision) })
 	}, func(output *textOutput, revision api.Revision) {
 		output.printLine("Confirmed revision %d as revision %d", revision.Revision-1, revision.Revision)
 	})

@@ -147,10 +147,14 @@ type drainTraffic struct {
 	SentBitsPerSecond        float64 `json:"sent_bits_per_second"`
 	// IsIncomplete is set if a port's card has not answered, or has restarted during the sample.
 	IsIncomplete bool `json:"incomplete,omitempty"`
+	// Dependency, unless empty, says why the rates are those of all IS-IS links, or why Ports does not show what a stop would lose.
+	Dependency string `json:"dependency,omitempty"`
+	// IsAnchor is set for a card whose stop would end a loopback session without graceful restart.
+	IsAnchor bool `json:"anchor,omitempty"`
 }
 
 func (t *drainTraffic) isQuiet(maxRate float64) bool {
-	return !t.IsIncomplete && t.ReceivedPacketsPerSecond+t.SentPacketsPerSecond <= maxRate && !t.IsEvaluating
+	return !t.IsIncomplete && t.ReceivedPacketsPerSecond+t.SentPacketsPerSecond <= maxRate && !t.IsEvaluating && !t.IsAnchor
 }
 
 func (t *drainTraffic) format() string {
@@ -158,7 +162,8 @@ func (t *drainTraffic) format() string {
 }
 
 func (t *drainTraffic) formatCaveat() string {
-	return chooseText(t.IsIncomplete, " (a card does not answer)", "") + chooseText(t.IsEvaluating, " (routes are still moving)", "")
+	return chooseText(t.IsIncomplete, " (a card does not answer)", "") + chooseText(t.IsEvaluating, " (routes are still moving)", "") +
+		chooseText(t.Dependency != "", " ("+t.Dependency+")", "")
 }
 
 func readPortCounters(ctx context.Context, call invocation) (map[string]api.PortStatus, error) {
@@ -188,7 +193,10 @@ func measureDrains(ctx context.Context, call invocation) ([]drainTraffic, error)
 	after, err := readPortCounters(ctx, call)
 	for _, target := range summary.Drains {
 		traffic := drainTraffic{DrainedTarget: target}
-		for _, name := range target.Ports {
+		if err := traffic.findDependency(ctx, call.client, &summary); err != nil {
+			return nil, err
+		}
+		for _, name := range traffic.Ports {
 			traffic.addPort(before[name], after[name], seconds)
 		}
 		all = append(all, traffic)

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 
@@ -67,17 +66,14 @@ func decodeRouter(document *yamlfile.Document, abridged *abridgedText) (*Router,
 	return router, nil
 }
 
-// Load parses the file at path. It also returns the result of ReadFile.
+// Load parses the file at path. It also returns File.Text.
 func Load(path string) (*Router, []byte, error) {
-	text, err := ReadFile(path)
+	file, err := ReadFile(path)
 	if err != nil {
 		return nil, nil, err
 	}
-	router, err := Parse(path, text)
-	if err != nil && yamlfile.CheckEntryCount(path, text) == nil {
-		err = cmp.Or(locateErrors(path), err)
-	}
-	return router, text, err
+	router, err := file.Parse()
+	return router, file.Text, err
 }
 
 // Marshal returns the YAML text of a complete or incomplete config.

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -44,11 +45,25 @@ func refuseListSource(kind yaml.Kind) (form any, store func() error) {
 	return new(listSource), func() error { return errListSource }
 }
 
-// ReadFile returns the text of a whole or partial config file, with the items of each list that names files.
-func ReadFile(configPath string) ([]byte, error) {
-	text, err := yamlfile.ReadFile(configPath)
-	if err != nil || !bytes.Contains(bytes.ToLower(text), []byte("file")) {
-		return text, err
+// File is a whole or partial config file. It is read once, because it may be a pipe.
+type File struct {
+	Path string
+	// Source is its content, and Text the same with the items of each list that names files.
+	Source, Text []byte
+}
+
+// ReadFile reads a config file and those that its lists name.
+func ReadFile(configPath string) (file File, err error) {
+	file.Path = configPath
+	if file.Source, err = yamlfile.ReadFile(configPath); err == nil {
+		file.Text, err = inlineLists(configPath, file.Source)
+	}
+	return file, err
+}
+
+func inlineLists(configPath string, text []byte) ([]byte, error) {
+	if !bytes.Contains(bytes.ToLower(text), []byte("file")) {
+		return text, nil
 	}
 	if err := yamlfile.CheckEntryCount(configPath, text); err != nil {
 		return nil, err
@@ -68,17 +83,21 @@ func ReadFile(configPath string) ([]byte, error) {
 	})
 }
 
-// locateErrors returns the errors of a config file with its own line numbers, which the result of ReadFile may have changed.
-func locateErrors(configPath string) error {
-	text, err := yamlfile.ReadFile(configPath)
+// Parse is the function Parse for f.Text. Errors have the line numbers of f.Source.
+func (f File) Parse() (*Router, error) {
+	router, err := Parse(f.Path, f.Text)
+	if err != nil && yamlfile.CheckEntryCount(f.Path, f.Text) == nil {
+		err = cmp.Or(f.locateErrors(), err)
+	}
+	return router, err
+}
+
+func (f File) locateErrors() error {
+	document, err := yamlfile.Parse(f.Path, f.Source)
 	if err != nil {
 		return err
 	}
-	document, err := yamlfile.Parse(configPath, text)
-	if err != nil {
-		return err
-	}
-	inlined := newAbridgedText(text)
+	inlined := newAbridgedText(f.Source)
 	if _, err := inlined.inlineListFiles(document); err != nil {
 		return err
 	}

@@ -177,7 +177,8 @@ func TestMergeOfRandomTextsChangesExactlyWhatTheyName(t *testing.T) {
 		for _, settings := range []map[string]string{expected, actual} {
 			for field := range settings {
 				if actual[field] != expected[field] {
-					t.Fatalf("seed %d: %s is %q, expected %q\nbase: %s\nchange: %s", seed, field, actual[field], expected[field], base, change)
+					t.Fatalf("seed %d: %s is %q, expected %q\nbase: %s\nchange: %s",
+						seed, field, actual[field], expected[field], base, change)
 				}
 			}
 		}

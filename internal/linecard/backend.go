@@ -22,10 +22,9 @@ const (
 
 // GetCardStatus implements api.CardBackend.
 func (c *card) GetCardStatus() api.CardStatus {
-	view, table, vote := c.view.Load(), c.replica.GetStatus(), c.node.GetStatus()
+	view, table := c.view.Load(), c.replica.GetStatus()
 	status := api.CardStatus{
 		Slot:            c.slot,
-		VotedRevision:   vote.GetVotedRevision(),
 		Epoch:           view.Epoch,
 		ProcessorLive:   view.ProcessorLive,
 		FIBEpoch:        table.Position.Epoch,
@@ -38,6 +37,10 @@ func (c *card) GetCardStatus() api.CardStatus {
 		Ports:           []api.PortStatus{},
 		BFDSessions:     []api.BFDSession{},
 		Deadlines:       listDeadlines(c.replica.GetDirectory()),
+	}
+	if c.node != nil { // openCard does not open it.
+		vote := c.node.GetStatus()
+		status.VotedRevision = vote.GetVotedRevision()
 	}
 	if cpu, isPinned := c.loop.GetPinnedCPU(); isPinned {
 		status.PinnedCPU = &cpu

@@ -34,6 +34,7 @@ func (p *processor) GetISISDatabase(context.Context) (database api.ISISDatabase,
 			SystemID: a.igp.config.SystemID.String(), OverloadReason: instance.GetOverloadReason(), LSPs: make([]api.LSP, len(lsps)),
 			ReceivedCount: counters.ReceivedLSPs, SentCount: counters.SentLSPs, RetransmittedCount: counters.RetransmittedLSPs,
 			OriginatedCount: counters.OriginatedLSPs, SupersededCount: counters.SupersededLSPs, DropCounts: counters.Drops.MapByCause(),
+			UpCircuitCount: new(instance.CountUpCircuits()),
 		}
 	})
 	hostnames := map[wire.SystemID]string{}

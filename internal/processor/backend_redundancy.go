@@ -17,6 +17,13 @@ func (p *processor) GetRole() api.ProcessorRole {
 	return p.describeRole(p.node.GetStatus())
 }
 
+func (p *processor) ConfirmEpoch(ctx context.Context) error {
+	if p.active.Load() == nil {
+		return nil
+	}
+	return convertError(p.node.ConfirmEpoch(ctx))
+}
+
 func (p *processor) describeRole(status redundancy.Status) api.ProcessorRole {
 	role := convertRole(status.Role)
 	if role == api.RoleActive && p.active.Load() == nil {

@@ -79,6 +79,8 @@ func (r monitoredRouter) DescribeConnection(described *monitoring.Session) (bmp.
 	if uint64(id) != described.ConnectionID || received.RouterID != described.Peer.RouterID {
 		return bmp.Connection{}, false
 	}
+	// The monitored routes have four-byte AS numbers, and some stations take that size from the OPENs instead of the A flag.
+	received.FourByteAS = true
 	local, port := configured.Transport.Local, current.ports[configured.Port]
 	if address := port.GetLinkAddress(route.FamilyOf(n.address)).Address; address.IsValid() {
 		local = netip.AddrPortFrom(address, local.Port())

@@ -202,7 +202,7 @@ func (l *layout) getISISConfig(cards []cardlink.CardState) isis.Config {
 	settings := l.config.ISIS
 	area, system := settings.GetIdentity()
 	result := isis.Config{
-		SystemID: system, Hostname: l.config.Name, Key: settings.Password, Overload: settings.Overload || l.config.Drain.Router,
+		SystemID: system, Hostname: l.config.Name, Key: settings.Password, Overload: settings.Overload,
 		StartupTimeout: l.config.BGP.GracePeriod, Addressing: wire.Addressing{Areas: []wire.Area{area}},
 	}
 	result.Addresses = []netip.Addr{cmp.Or(l.config.Loopback.IPv4, l.config.RouterID)}
@@ -220,7 +220,8 @@ func (l *layout) getISISConfig(cards []cardlink.CardState) isis.Config {
 				circuit.Prefixes = append(circuit.Prefixes, wire.Prefix{Prefix: subnet.Masked(), Metric: circuit.Metric})
 			}
 		}
-		if l.config.Drain.CoversLink(&port.Port) {
+		// The overload bit would also disconnect the routers that have no other path.
+		if l.config.Drain.Router || l.config.Drain.CoversLink(&port.Port) {
 			circuit.Metric = wire.AvoidedLinkMetric
 		}
 		if port.HasAdjacency() {

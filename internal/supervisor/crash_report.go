@@ -27,6 +27,12 @@ const (
 // reportExit saves the report of a process that has crashed, and later adds its effect. It does not wait for the disk.
 // status is nil for an adopted process.
 func (c *child) reportExit(ctx context.Context, pid int, status *syscall.WaitStatus, output *crashreport.Output) {
+	if report, hasCrashed := c.explainExit(pid, status, output); hasCrashed {
+		go c.saveReport(ctx, report)
+	}
+}
+
+func (c *child) explainExit(pid int, status *syscall.WaitStatus, output *crashreport.Output) (_ crashreport.Report, hasCrashed bool) {
 	if status == nil {
 		status = reapProcess(pid)
 	}
@@ -36,22 +42,20 @@ func (c *child) reportExit(ctx context.Context, pid int, status *syscall.WaitSta
 	} else if c.exit.wasStuck {
 		exit.KillReason = "the process sent no heartbeat, so the supervisor killed it"
 	}
-	report, hasCrashed := crashreport.Explain(exit, output)
-	if !hasCrashed {
+	return crashreport.Explain(exit, output)
+}
+
+func (c *child) saveReport(ctx context.Context, report crashreport.Report) {
+	c.revertUpgrade(&report)
+	directory := c.options.StateDirectory
+	if err := report.Save(directory); err != nil {
+		c.logger.Warn("cannot save the crash report", "cause", report.Cause, "detail", report.Detail, "error", err)
 		return
 	}
-	go func() {
-		c.revertUpgrade(&report)
-		directory := c.options.StateDirectory
-		if err := report.Save(directory); err != nil {
-			c.logger.Warn("cannot save the crash report", "cause", report.Cause, "detail", report.Detail, "error", err)
-			return
-		}
-		report.Effect = c.observeEffect(ctx, &report)
-		if report.Effect != nil && report.IsSaved(directory) {
-			_ = report.Save(directory) // The first version remains.
-		}
-	}()
+	report.Effect = c.observeEffect(ctx, &report)
+	if report.Effect != nil && report.IsSaved(directory) {
+		_ = report.Save(directory) // The first version remains.
+	}
 }
 
 // observeEffect returns nil if ctx ends first, or if later crashes have displaced the report.

@@ -94,8 +94,22 @@ func (c *child) serveSuccessor(connection net.Conn, pid int, channel *os.File) {
 	}
 	if c.successorPID.CompareAndSwap(int32(process.pid), 0); c.adoptedPID.Load() != int32(process.pid) {
 		c.logger.Warn("successor exited", "pid", process.pid, "directory", c.directory)
-		successor.reportExit(context.Background(), process.pid, nil, successor.output)
+		report, hasCrashed := successor.explainExit(process.pid, nil, successor.output)
+		// A card that abandons a handover kills its successor, unless that has already exited for lack of an answer.
+		if hasCrashed && (report.Stack != "" || !outlivesSuccessor(pid)) {
+			go successor.saveReport(context.Background(), report)
+		}
 	}
+}
+
+// outlivesSuccessor reports whether the card's process pid continues, as it does after it has abandoned a handover.
+func outlivesSuccessor(pid int) bool {
+	predecessor, err := openProcess(pid)
+	if err != nil {
+		return false
+	}
+	defer predecessor.close()
+	return !predecessor.waitForExit(effectInterval)
 }
 
 // startBeside starts a process while the one with pid runs. That passes it the config history.

@@ -14,6 +14,12 @@
 stays if its presence is a setting, which holds for a pointer and for the entry of a map, but a removal never creates one. Merge keys are
 inlined with the key comparison of their mapping's type.
 
+Another testing model then found three inputs that should have been refused, and now are:
+
+- An item that repeated its key, as after a forgotten dash, renamed the existing item. The merge had removed the first key before its check (`TestMergeRefusesRepeatedItemKey`).
+- A repeated `<<` passed only in a merge (`TestMergeRefusesRepeatedMergeKey`).
+- `isis: null` on a port turned IS-IS on in a whole file, and off in a merge (`TestNullCircuitRunsNoISIS`). A committed revision keeps its meaning, with a warning.
+
 **Option not taken.** Merging the decoded values would need no rule for shorthands, but loses the comments, and cannot tell `false` from an omitted field.
 
 **Tests.** `config.TestMergeOfRandomTextsChangesExactlyWhatTheyName` generates 600 seeded pairs of a config and a change from the type `Router`, so a new field is covered,

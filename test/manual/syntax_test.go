@@ -188,11 +188,11 @@ func checkYAML(t *testing.T, example Example) (bool, error) {
 }
 
 func checkConfigChange(path string) error {
-	text, err := config.ReadFile(path)
+	file, err := config.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	merge, err := config.Merge([]byte("as: 64500\n"), path, text)
+	merge, err := config.Merge([]byte("as: 64500\n"), path, file.Text)
 	if err == nil {
 		_, err = yamlfile.Decode(path, merge.Text, new(config.Router))
 	}

@@ -23,7 +23,11 @@ func listRegressions(before, after *api.Health, maxRouteLoss float64) (regressio
 	for _, slot := range after.UnsynchronizedCards {
 		addIf(!slices.Contains(before.UnsynchronizedCards, slot), "card %d is not synchronized", slot)
 	}
-	addIf(after.AdjacencyCount < before.AdjacencyCount, "IS-IS adjacencies fell from %d to %d", before.AdjacencyCount, after.AdjacencyCount)
+	adjacenciesBefore, adjacenciesAfter := before.AdjacencyCount, after.AdjacencyCount
+	if before.UpCircuitCount != nil && after.UpCircuitCount != nil && adjacenciesAfter >= adjacenciesBefore {
+		adjacenciesBefore, adjacenciesAfter = *before.UpCircuitCount, *after.UpCircuitCount
+	}
+	addIf(adjacenciesAfter < adjacenciesBefore, "IS-IS adjacencies fell from %d to %d", adjacenciesBefore, adjacenciesAfter)
 
 	earlier := map[netip.Addr]api.SessionHealth{}
 	for _, session := range before.Sessions {

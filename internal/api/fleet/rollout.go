@@ -95,6 +95,8 @@ type step struct {
 	router   Router
 	progress *Progress
 	plan     Plan
+	// err is the result of the last runSteps.
+	err error
 }
 
 func (r *Rollout) listSteps(isIncluded func(*Progress) bool) (steps []*step) {
@@ -118,8 +120,8 @@ func runSteps(steps []*step, concurrency int, run func(*step, Target) error) err
 	group.SetLimit(concurrency)
 	for index, s := range steps {
 		group.Go(func() error {
-			if err := s.router.useClient(func(client *api.Client) error { return run(s, Target{s.router.Name, client}) }); err != nil {
-				failures[index] = fmt.Errorf("%s: %w", s.router.Name, err)
+			if s.err = s.router.useClient(func(client *api.Client) error { return run(s, Target{s.router.Name, client}) }); s.err != nil {
+				failures[index] = fmt.Errorf("%s: %w", s.router.Name, s.err)
 			}
 			return nil
 		})
@@ -204,11 +206,20 @@ func (r *Rollout) Run(ctx context.Context) error {
 			size = 1
 		}
 		if err := runSteps(steps[:size], size, func(s *step, router Target) error { return r.changeRouter(ctx, s, router) }); err != nil {
-			return fmt.Errorf("the rollout has stopped:\n%w", err)
+			for _, s := range steps[:size] {
+				if s.err != nil && s.progress.Phase != PhaseRolledBack {
+					s.progress.Problem = s.err.Error()
+				}
+			}
+			return errors.Join(fmt.Errorf("the rollout has stopped:\n%w", err), r.saveIfEffective())
 		}
 		steps = steps[size:]
 	}
-	// A rollout without any effect leaves the record of the previous one, which can still be rolled back.
+	return r.saveIfEffective()
+}
+
+// saveIfEffective lets a rollout without any effect leave the record of the previous one, which can still be rolled back.
+func (r *Rollout) saveIfEffective() error {
 	if slices.ContainsFunc(r.Record.Routers, func(p Progress) bool { return p.mayHaveChange() }) {
 		return r.Record.save(r.Path)
 	}

@@ -50,6 +50,8 @@ func ListStatus(ctx context.Context, routers []Router) []Status {
 				status.State, status.Reason, status.Health = StateUnreachable, describeFailure(err), nil
 			case !health.Ready:
 				status.State, status.Reason = StateUnprotected, health.Reason
+			case health.LacksNonstopRouting:
+				status.State, status.Reason = StateUnprotected, "nonstop_routing is off, so a takeover would restart every session"
 			case health.UnprotectedCount > 0:
 				status.State = StateUnprotected
 				status.Reason = fmt.Sprintf("a takeover would interrupt %d sessions", health.UnprotectedCount)

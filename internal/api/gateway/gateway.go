@@ -115,30 +115,29 @@ func (g *gateway) saveSettings() {
 }
 
 func (g *gateway) followProcessor(slot int) {
-	var applied uint64
-	var problem string
+	var report api.GatewayReport
 	for g.ctx.Err() == nil {
-		settings, err := g.client.WatchManagement(g.ctx, slot, applied, problem)
-		applied = 0
+		settings, err := g.client.WatchManagement(g.ctx, slot, report)
+		report = api.GatewayReport{}
 		if err == nil {
-			applied, problem = g.applySettings(settings)
+			report = g.applySettings(settings)
 		}
 		if _, isRefused := errors.AsType[*api.Error](err); isRefused {
 			_ = wait.Sleep(g.ctx, retryDelay)
-		} else if applied == 0 {
+		} else if report.Revision == 0 {
 			_ = wait.Sleep(g.ctx, redialDelay)
 		}
 	}
 }
 
-// applySettings returns 0 for the settings of a processor that is behind. Only the active one can
+// applySettings returns the zero report for the settings of a processor that is behind. Only the active one can
 // lower the revision, as in a new config history.
-func (g *gateway) applySettings(settings api.ManagementSettings) (applied uint64, problem string) {
+func (g *gateway) applySettings(settings api.ManagementSettings) api.GatewayReport {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	current := g.settings.Load()
 	if settings.Revision == 0 || settings.Revision < current.Revision && !settings.IsActive {
-		return 0, ""
+		return api.GatewayReport{}
 	}
 	g.settings.Store(&settings)
 	// The saved tokens count only if their revision is the latest.
@@ -146,7 +145,7 @@ func (g *gateway) applySettings(settings api.ManagementSettings) (applied uint64
 		g.needsSave.Notify()
 	}
 	g.moveListener()
-	return settings.Revision, g.problem
+	return api.GatewayReport{Revision: settings.Revision, Problem: g.problem, Listen: g.address}
 }
 
 // moveListener keeps the previous endpoint while the configured one is unusable, so that a remote

@@ -128,7 +128,7 @@ func TestEndpointSurvivesOutdatedAndUnusableSettings(t *testing.T) {
 	g := startGateway(t)
 	first := g.getSettings(5, 17700)
 	g.applySettings(first)
-	if applied, _ := g.applySettings(g.getSettings(4, 17701)); applied != 0 || g.address != first.Listen {
+	if report := g.applySettings(g.getSettings(4, 17701)); report.Revision != 0 || g.address != first.Listen {
 		t.Errorf("a standby's earlier revision has moved the endpoint to %s", g.address)
 	}
 	unusable := g.getSettings(6, 17702)
@@ -137,12 +137,12 @@ func TestEndpointSurvivesOutdatedAndUnusableSettings(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer blocker.Close()
-	if _, problem := g.applySettings(unusable); !strings.Contains(problem, "in use") || g.address != first.Listen {
+	if problem := g.applySettings(unusable).Problem; !strings.Contains(problem, "in use") || g.address != first.Listen {
 		t.Errorf("problem = %q and endpoint = %s, expected the previous endpoint", problem, g.address)
 	}
 	newHistory := g.getSettings(1, 17703)
 	newHistory.IsActive = true
-	if _, problem := g.applySettings(newHistory); problem != "" || g.address != newHistory.Listen {
+	if problem := g.applySettings(newHistory).Problem; problem != "" || g.address != newHistory.Listen {
 		t.Errorf("problem = %q and endpoint = %s, expected that of the active processor", problem, g.address)
 	}
 }

@@ -38,6 +38,8 @@ const (
 	// CauseError is an exit with an error message, such as for a port in use.
 	CauseError   Cause = "error"
 	CauseUnknown Cause = "unknown"
+	// CauseUnreachable is no death. It stands in a list for the reports of a machine that could not be read.
+	CauseUnreachable Cause = "unreachable"
 )
 
 // Report describes the death of one process.

@@ -53,7 +53,8 @@ func (d *decoder) decode(node *yaml.Node, target reflect.Value) error {
 		return err
 	}
 	d.checkProperties(node, target)
-	if target.Kind() == reflect.Pointer {
+	isOptional := target.Kind() == reflect.Pointer
+	if isOptional {
 		if target.IsNil() {
 			target.Set(reflect.New(target.Type().Elem()))
 		}
@@ -71,6 +72,9 @@ func (d *decoder) decode(node *yaml.Node, target reflect.Value) error {
 		if err := decodeScalar(node, target); err != nil {
 			return d.errorf(node, "%w%s", err, describeASDot(d.path, node.Value))
 		}
+		return nil
+	case isNull(node) && isOptional:
+		d.document.Ambiguities = append(d.document.Ambiguities, &Error{Line: node.Line, Path: slices.Clone(d.path), Cause: errNullOptional})
 		return nil
 	case isNull(node):
 		return nil

@@ -39,6 +39,9 @@ func Merge(base []byte, name string, change []byte, schema reflect.Type, itemKey
 	if err != nil {
 		return nil, err
 	}
+	if len(changeDocument.Ambiguities) > 0 {
+		return nil, changeDocument.Locate(changeDocument.Ambiguities[0])
+	}
 	document, err := parseExpanded("the committed file", base, schema)
 	if err != nil {
 		return nil, err
@@ -59,7 +62,7 @@ func newMergeError(node *yaml.Node, path Path, format string, arguments ...any) 
 	return &Error{Line: node.Line, Path: path, Cause: fmt.Errorf(format, arguments...)}
 }
 
-// parseExpanded is Parse for a tree without aliases and merge keys.
+// parseExpanded is Parse for a tree without aliases and merge keys. Its Ambiguities are the repeated merge keys.
 func parseExpanded(name string, text []byte, schema reflect.Type) (*Document, error) {
 	document, err := Parse(name, text)
 	if err != nil {
@@ -67,7 +70,7 @@ func parseExpanded(name string, text []byte, schema reflect.Type) (*Document, er
 	}
 	e := expander{targets: FindAliasTargets(document.Root), remainingNodeCount: len(text) + maximumAliasedNodeCount}
 	if document.Root, err = e.expandNode(document.Root, 0); err == nil {
-		inlineMergeSources(resolve(document.Root), schema)
+		document.inlineMergeSources(resolve(document.Root), schema)
 	}
 	return document, document.Locate(err)
 }
@@ -104,30 +107,34 @@ func (e *expander) expandNode(node *yaml.Node, depth int) (*yaml.Node, error) {
 }
 
 // inlineMergeSources replaces the merge keys below node, which has no aliases and describes a value of schema.
-func inlineMergeSources(node *yaml.Node, schema reflect.Type) {
+func (d *Document) inlineMergeSources(node *yaml.Node, schema reflect.Type) {
 	for schema.Kind() == reflect.Pointer {
 		schema = schema.Elem()
 	}
 	if schema.Kind() == reflect.Slice && node.Kind == yaml.SequenceNode {
 		for _, item := range node.Content {
-			inlineMergeSources(item, schema.Elem())
+			d.inlineMergeSources(item, schema.Elem())
 		}
 	}
 	if schema.Kind() != reflect.Struct && schema.Kind() != reflect.Map {
 		return
 	}
 	normalize, sources := selectKeyNormalizer(schema), listMergeSources(node)
+	var laterMergeKey *yaml.Node
 	for index := len(node.Content) - 2; index >= 0 && node.Kind == yaml.MappingNode; index -= 2 {
 		if key := node.Content[index]; isMergeKey(key) {
-			node.Content = slices.Delete(node.Content, index, index+2)
+			if laterMergeKey != nil {
+				d.Ambiguities = append(d.Ambiguities, &Error{Line: laterMergeKey.Line, Cause: errRepeatedMergeKey})
+			}
+			laterMergeKey, node.Content = key, slices.Delete(node.Content, index, index+2)
 		} else if value := node.Content[index+1]; len(value.Content) > 0 {
 			if valueType, err := findValueType(schema, normalize(key.Value)); err == nil {
-				inlineMergeSources(value, valueType)
+				d.inlineMergeSources(value, valueType)
 			}
 		}
 	}
 	for _, source := range sources {
-		inlineMergeSources(source, schema)
+		d.inlineMergeSources(source, schema)
 		for key, value := range IterateEntries(source) {
 			if findEntry(node, normalize(key.Value), normalize) < 0 {
 				node.Content = append(node.Content, key, value)
@@ -269,8 +276,9 @@ func (m merger) mergeLists(path Path, base, change *yaml.Node, itemType reflect.
 			continue
 		}
 		if exists { // The item keeps the spelling of its key, which may have a zone.
-			keyIndex := findEntry(item, keyName, normalizeFieldName)
-			item.Content = slices.Delete(item.Content, keyIndex, keyIndex+2)
+			existing := base.Content[index]
+			key := existing.Content[findEntry(existing, keyName, normalizeFieldName)+1]
+			item.Content[findEntry(item, keyName, normalizeFieldName)+1] = key
 		}
 		var err error
 		if base.Content[index], err = m.mergeValues(path, base.Content[index], item, itemType); err != nil {

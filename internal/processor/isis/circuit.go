@@ -176,3 +176,13 @@ func (i *Instance) getCSNPs(now time.Time) (pdus [][]byte) {
 	csnp.Last = wire.MaxLSPID
 	return append(pdus, csnp.Encode(i.config.Key))
 }
+
+// CountUpCircuits returns the number of circuits whose adjacency is up.
+func (i *Instance) CountUpCircuits() (count int) {
+	for _, c := range i.circuits {
+		if c.isUp() {
+			count++
+		}
+	}
+	return count
+}

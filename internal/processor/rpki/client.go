@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"nsfr/internal/platform/wait"
@@ -195,6 +196,8 @@ func (c *connection) recordUpdate(changeCount int) {
 func (c *connection) readPDU() (rtr.PDU, error) {
 	pdu, err := rtr.Read(c.reader)
 	switch {
+	case !c.isNegotiated && c.protocolVersion > 0 && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)):
+		return pdu, errVersionRefused // A cache of version 0 need not send an Error Report.
 	case err != nil:
 		return pdu, err
 	case pdu.Type == rtr.ErrorReport:
