@@ -32,7 +32,7 @@ func (t *Table) LookupBatch(keys []route.Prefix, entries []route.Entry) {
 		}
 		for index := range group {
 			// The common case is spelled out, because the compiler does not inline getEntry.
-			if word := atomic.LoadUint32(values[index]); isPoolIndex(word) {
+			if word := atomic.LoadUint32(values[index]); isPoolWord(word) {
 				entries[index] = t.pool.getEntry(word)
 			} else {
 				entries[index] = unpackNarrowEntry(word)

@@ -119,7 +119,7 @@ func (c Changes) walkValues(visit func(prefix route.Prefix, value uint64)) error
 		word := binary.BigEndian.Uint32(c[size-4:])
 		value := uint64(word)
 		c = c[size:]
-		if isPoolIndex(word) {
+		if word != 0 && word>>sourceShift == 0 { // A narrow value has a source.
 			if len(c) >= wideValueSize {
 				value, c = binary.BigEndian.Uint64(c), c[wideValueSize:]
 			}

@@ -1,46 +1,48 @@
 package fib
 
 import (
-	"fmt"
+	"math"
 	"sync/atomic"
 
 	"nsfr/internal/wire/route"
 )
 
 const (
-	// poolCapacity is the number of nonzero words without a source. It exceeds the entries that 1,000 remote
-	// next hops in both families, each with each other as its backup, can form.
-	poolCapacity  = 1<<sourceShift - 1
-	poolChunkSize = 1 << 12
+	// poolCapacity gives each route an index of its own, so the pool is never full: a RIB has at most 2^25 prefixes,
+	// and a snapshot fewer than 2^26 wide values.
+	poolCapacity  = 1 << 26
+	poolChunkSize = 1 << 13
+	// firstPoolWord is the word of index 0. The words from there on would be the narrow values of the 32 highest sources.
+	firstPoolWord = math.MaxUint32 - poolCapacity + 1
 )
 
-// entryPool holds the distinct wide values of a table. A word of the trie is 0, a narrow value, or an index
-// into the pool, which is told apart by having no source. The index is private to a replica: streams,
+// entryPool holds the distinct values of a table that are firstPoolWord or above, which includes the wide ones. A word
+// of the trie is a lower value, or firstPoolWord plus an index into the pool. The index is private to a replica: streams,
 // snapshots and digests have the value.
 type entryPool struct {
 	// chunks never move or shrink, so lookups read them without a lock.
-	chunks [(poolCapacity + 1) / poolChunkSize]atomic.Pointer[[poolChunkSize]atomic.Uint64]
+	chunks [poolCapacity / poolChunkSize]atomic.Pointer[[poolChunkSize]atomic.Uint64]
 
 	indexes map[uint64]uint32
-	// referenceCounts has an element for each index that has been used, and one for index 0.
+	// referenceCounts has an element for each index that has been used.
 	referenceCounts []uint32
 	// retired holds the unused indexes that a lookup may still read, and free the others.
 	retired, free []uint32
 }
 
 func newEntryPool() *entryPool {
-	return &entryPool{indexes: map[uint64]uint32{}, referenceCounts: []uint32{0}}
+	return &entryPool{indexes: map[uint64]uint32{}}
 }
 
-func isPoolIndex(word uint32) bool { return word-1 < poolCapacity }
+func isPoolWord(word uint32) bool { return word >= firstPoolWord }
 
 func (p *entryPool) getSlot(index uint32) *atomic.Uint64 {
 	return &p.chunks[index/poolChunkSize].Load()[index%poolChunkSize]
 }
 
 func (p *entryPool) getValue(word uint32) uint64 {
-	if isPoolIndex(word) {
-		return p.getSlot(word).Load()
+	if isPoolWord(word) {
+		return p.getSlot(word - firstPoolWord).Load()
 	}
 	return uint64(word)
 }
@@ -50,8 +52,8 @@ func (p *entryPool) getEntry(word uint32) route.Entry { return unpackEntry(p.get
 
 // acquireWord returns the word for value, which the caller must store in the trie.
 func (p *entryPool) acquireWord(value uint64) uint32 {
-	if isWide(value) {
-		return p.acquireIndex(value)
+	if value >= firstPoolWord {
+		return firstPoolWord + p.acquireIndex(value)
 	}
 	return uint32(value)
 }
@@ -73,9 +75,6 @@ func (p *entryPool) allocateIndex() (index uint32) {
 		return index
 	}
 	index = uint32(len(p.referenceCounts))
-	if index > poolCapacity {
-		panic(fmt.Sprintf("the FIB has more than %d distinct entries with recursive next hops", poolCapacity))
-	}
 	if chunk := &p.chunks[index/poolChunkSize]; chunk.Load() == nil {
 		chunk.Store(new([poolChunkSize]atomic.Uint64))
 	}
@@ -85,8 +84,8 @@ func (p *entryPool) allocateIndex() (index uint32) {
 
 // releaseWord takes a word that has left the trie, and returns its value.
 func (p *entryPool) releaseWord(word uint32) uint64 {
-	if isPoolIndex(word) {
-		return p.releaseIndex(word)
+	if isPoolWord(word) {
+		return p.releaseIndex(word - firstPoolWord)
 	}
 	return uint64(word)
 }
@@ -95,7 +94,7 @@ func (p *entryPool) releaseWord(word uint32) uint64 {
 //
 //go:noinline
 func (p *entryPool) releaseIndex(index uint32) uint64 {
-	value := p.getValue(index)
+	value := p.getSlot(index).Load()
 	p.referenceCounts[index]--
 	if p.referenceCounts[index] == 0 {
 		delete(p.indexes, value)
