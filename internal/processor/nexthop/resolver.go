@@ -4,7 +4,7 @@
 // and the RIBs of both processors as ports, so all of them use the same numbers.
 //
 // A destination keeps its ID for [RetentionTime] after its withdrawal. A flap thus changes only its resolution, and the
-// classes of the BGP paths that it resolves stay valid.
+// classes of the BGP paths that it resolves stay valid. If no ID is free, a new destination takes that of a withdrawn one earlier.
 package nexthop
 
 import (
@@ -24,6 +24,9 @@ import (
 const (
 	// RetentionTime is how long a withdrawn destination keeps its ID.
 	RetentionTime = 10 * time.Minute
+	// minRetentionTime replaces it for an ID that another destination needs. The entries that name it have gone by then.
+	// minHostRetentionTime is that of a host route, and outlasts a session to it, which needs the result of FindLossTime.
+	minRetentionTime, minHostRetentionTime = time.Second, 10 * time.Second
 	// MaxCount is the number of IDs.
 	MaxCount = int(route.FirstDynamicNextHop - route.FirstRecursiveNextHop)
 )
@@ -32,22 +35,31 @@ const (
 type Update struct {
 	// Changes replace the next hops with their IDs. One without a prefix is freed.
 	Changes []fib.NextHop
-	// OmittedCount is the number of routes for which no ID is left. Host routes are served first.
+	// OmittedCount is the number of routes for which no ID is left. Host routes displace the others.
 	OmittedCount int
-	// Deadline is the time at which the next ID can be freed, or zero.
+	// Deadline is the time at which the next ID can be freed or reassigned, or zero.
 	Deadline time.Time
 }
 
 // Resolve returns what makes current, which is sorted by ID, match routes.
 func Resolve(current []fib.NextHop, routes []spf.Route, now time.Time) (update Update) {
+	if len(routes) > MaxCount {
+		update.OmittedCount, routes = len(routes)-MaxCount, sortByPriority(current, routes)[:MaxCount]
+	}
 	var table bart.Table[*spf.Route]
 	for index := range routes {
 		table.Insert(routes[index].Prefix, &routes[index])
 	}
 	hasID := make(map[netip.Prefix]bool, len(current))
+	var withdrawn []fib.NextHop
 	for _, previous := range current {
 		hasID[previous.Prefix] = true
 		next := resolveAgain(previous, &table, now)
+		if next.IsWithdrawn {
+			withdrawn = append(withdrawn, next)
+		} else if !next.Prefix.IsValid() {
+			withdrawn = append(withdrawn, previous)
+		}
 		update.Deadline = wait.GetEarlierDeadline(update.Deadline, next.FreeAt)
 		if next.Prefix != previous.Prefix || next.Cost != previous.Cost || next.IsWithdrawn != previous.IsWithdrawn ||
 			!slices.Equal(next.Paths, previous.Paths) {
@@ -55,20 +67,68 @@ func Resolve(current []fib.NextHop, routes []spf.Route, now time.Time) (update U
 		}
 	}
 	added := slices.DeleteFunc(slices.Clone(routes), func(candidate spf.Route) bool { return hasID[candidate.Prefix] })
-	countHostBits := func(candidate spf.Route) int { return candidate.Prefix.Addr().BitLen() - candidate.Prefix.Bits() }
-	slices.SortStableFunc(added, func(a, b spf.Route) int { return cmp.Compare(countHostBits(a), countHostBits(b)) })
+	slices.SortStableFunc(added, compareHostBits)
 	for id := int(route.FirstRecursiveNextHop); id < int(route.FirstDynamicNextHop) && len(added) > 0; id++ {
 		if len(current) > 0 && int(current[0].ID) == id {
 			current = current[1:]
 			continue
 		}
-		update.Changes = append(update.Changes, fib.NextHop{
-			ID: route.PortID(id), Prefix: added[0].Prefix, Cost: added[0].Metric, Paths: added[0].NextHops,
-		})
-		added = added[1:]
+		update.Changes, added = append(update.Changes, newNextHop(route.PortID(id), added[0])), added[1:]
 	}
-	update.OmittedCount = len(added)
+	if len(added) > 0 {
+		update.reassignIDs(withdrawn, added, now)
+	}
 	return update
+}
+
+func newNextHop(id route.PortID, destination spf.Route) fib.NextHop {
+	return fib.NextHop{ID: id, Prefix: destination.Prefix, Cost: destination.Metric, Paths: destination.NextHops}
+}
+
+func compareHostBits(a, b spf.Route) int {
+	return cmp.Compare(a.Prefix.Addr().BitLen()-a.Prefix.Bits(), b.Prefix.Addr().BitLen()-b.Prefix.Bits())
+}
+
+// sortByPriority returns a copy of routes with the host routes first. In each part, the destinations in use come
+// first, in the order of their IDs, so that only a host route displaces one, and takes the one that came last.
+func sortByPriority(current []fib.NextHop, routes []spf.Route) []spf.Route {
+	indexes := make(map[netip.Prefix]int, len(current))
+	for index, hop := range current {
+		if !hop.IsWithdrawn {
+			indexes[hop.Prefix] = index - MaxCount // It is below the 0 of the others.
+		}
+	}
+	getRank := func(candidate spf.Route) int {
+		if candidate.Prefix.IsSingleIP() {
+			return indexes[candidate.Prefix] - 2*MaxCount
+		}
+		return indexes[candidate.Prefix]
+	}
+	return slices.SortedStableFunc(slices.Values(routes), func(a, b spf.Route) int {
+		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareHostBits(a, b))
+	})
+}
+
+// reassignIDs gives added, which is not longer than withdrawn, the IDs of those whose minimum retention has ended.
+func (u *Update) reassignIDs(withdrawn []fib.NextHop, added []spf.Route, now time.Time) {
+	slices.SortStableFunc(withdrawn, func(a, b fib.NextHop) int { return getReuseTime(a).Compare(getReuseTime(b)) })
+	var reassigned []fib.NextHop
+	isReassigned := map[route.PortID]bool{}
+	for index, destination := range added {
+		if reuseTime := getReuseTime(withdrawn[index]); now.Before(reuseTime) {
+			u.OmittedCount, u.Deadline = u.OmittedCount+len(added)-index, wait.GetEarlierDeadline(u.Deadline, reuseTime)
+			break
+		}
+		reassigned, isReassigned[withdrawn[index].ID] = append(reassigned, newNextHop(withdrawn[index].ID, destination)), true
+	}
+	u.Changes = append(slices.DeleteFunc(u.Changes, func(hop fib.NextHop) bool { return isReassigned[hop.ID] }), reassigned...)
+}
+
+func getReuseTime(withdrawn fib.NextHop) time.Time {
+	if withdrawn.Prefix.IsSingleIP() {
+		return withdrawn.FreeAt.Add(minHostRetentionTime - RetentionTime)
+	}
+	return withdrawn.FreeAt.Add(minRetentionTime - RetentionTime)
 }
 
 // resolveAgain lets a withdrawn destination follow the longest route that covers it, as its BGP paths would

@@ -1,6 +1,9 @@
 package nexthop
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -61,4 +64,64 @@ func TestHostRoutesGetTheLastIDs(t *testing.T) {
 	if update.OmittedCount != 1 || update.Changes[0].Prefix != host.Prefix || update.Changes[MaxCount-1].ID != route.FirstDynamicNextHop-1 {
 		t.Errorf("%d omitted, first %+v, expected 1 and %s", update.OmittedCount, update.Changes[0], host.Prefix)
 	}
+}
+
+// resolveUntilStable calls Resolve at each deadline within a few seconds, and returns the reachable destinations.
+func resolveUntilStable(t *testing.T, hops map[route.PortID]fib.NextHop, routes []spf.Route, now *time.Time) map[netip.Prefix]bool {
+	t.Helper()
+	for end := now.Add(3 * time.Second); ; {
+		update := Resolve(slices.SortedFunc(maps.Values(hops), func(a, b fib.NextHop) int { return cmp.Compare(a.ID, b.ID) }), routes, *now)
+		for _, hop := range update.Changes {
+			previous := hops[hop.ID]
+			if previous.Prefix.IsValid() && previous.Prefix != hop.Prefix && now.Sub(previous.FreeAt.Add(-RetentionTime)) < time.Second ||
+				previous.Prefix.IsValid() && previous.Prefix != hop.Prefix && !previous.IsWithdrawn {
+				t.Fatalf("%s takes the ID of %+v at %s, expected 1 s after a withdrawal", hop.Prefix, previous, now)
+			}
+			hops[hop.ID] = hop
+		}
+		if update.Deadline.IsZero() || update.Deadline.After(end) {
+			break
+		}
+		if !update.Deadline.After(*now) {
+			t.Fatalf("deadline %s, expected one after %s", update.Deadline, now)
+		}
+		*now = update.Deadline
+	}
+	isReachable := map[netip.Prefix]bool{}
+	for _, hop := range hops {
+		if !hop.IsWithdrawn {
+			isReachable[hop.Prefix] = true
+		}
+	}
+	return isReachable
+}
+
+func TestNewDestinationGetsAnIDDuringAndAfterALeak(t *testing.T) {
+	loopback, added, subnet := newRoute("192.0.2.1/32", 2), newRoute("192.0.2.2/32", 2), newRoute("198.51.100.0/24", 2)
+	fallback := newRoute("0.0.0.0/0", 2)
+	var leak []spf.Route
+	for index := range MaxCount + 100 {
+		leak = append(leak, newRoute(fmt.Sprintf("10.%d.%d.0/24", index>>8, index&255), 3))
+	}
+	hops, now := map[route.PortID]fib.NextHop{}, time.Now()
+	assertReachable := func(expectedCount int, leaked []spf.Route, expected ...spf.Route) {
+		t.Helper()
+		isReachable := resolveUntilStable(t, hops, slices.Concat(leaked, expected), &now)
+		for _, candidate := range expected {
+			if !isReachable[candidate.Prefix] || len(isReachable) != expectedCount {
+				t.Fatalf("%s is reachable: %t, among %d, expected it among %d",
+					candidate.Prefix, isReachable[candidate.Prefix], len(isReachable), expectedCount)
+			}
+		}
+	}
+	assertReachable(2, nil, loopback, fallback)
+	assertReachable(MaxCount, leak, loopback, fallback)
+	assertReachable(MaxCount, leak, loopback, fallback, added)
+	// A leak ends no session to a loopback that flaps.
+	assertReachable(MaxCount-1, leak, fallback, added)
+	if hop := hops[route.FirstRecursiveNextHop]; hop.Prefix != loopback.Prefix {
+		t.Errorf("the first ID has %s, expected %s", hop.Prefix, loopback.Prefix)
+	}
+	assertReachable(MaxCount, leak, loopback, fallback, added)
+	assertReachable(4, nil, loopback, fallback, added, subnet)
 }
