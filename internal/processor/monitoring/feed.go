@@ -35,6 +35,8 @@ type peer struct {
 	session Session
 	// isListed is the working memory of appendPeerChanges.
 	isListed bool
+	// isRevoked is set if one of its monitors is. The next turn then starts the peer again.
+	isRevoked bool
 }
 
 // table is one view of one family of a peer.
@@ -60,6 +62,8 @@ type feedProgress struct {
 	peerCount int
 	// pendingCount is at least the number of routes that are still to send, and 0 only if the turn has sent all.
 	pendingCount int
+	// revokedPeers has those that the next turn starts again.
+	revokedPeers []netip.Addr
 }
 
 func newFeed(router Router, views []config.RouteView) *feed {
@@ -90,6 +94,11 @@ func (f *feed) appendTurn(messages []byte, now time.Time) ([]byte, feedProgress)
 	for _, t := range f.tables {
 		progress.pendingCount += t.pendingCount
 	}
+	for address, known := range f.peers {
+		if known.isRevoked {
+			progress.pendingCount, progress.revokedPeers = progress.pendingCount+1, append(progress.revokedPeers, address)
+		}
+	}
 	return messages, progress
 }
 
@@ -100,6 +109,9 @@ func (f *feed) appendPeerChanges(messages []byte, now time.Time) []byte {
 		known := f.peers[session.Peer.Address]
 		if known != nil && (known.session.ConnectionID != session.ConnectionID || known.session.Routes != session.Routes) {
 			messages, known = f.removePeer(messages, known, session.DownReason, session.Notification, now), nil
+		} else if known != nil && known.isRevoked {
+			// Of the reasons in RFC 7854 section 4.9, only this one does not say that the session has ended.
+			messages, known = f.removePeer(messages, known, bmp.DownDeconfigured, nil, now), nil
 		}
 		if known == nil && session.ConnectionID != 0 {
 			messages, known = f.addPeer(messages, session)
@@ -157,8 +169,8 @@ func (f *feed) appendBatch(messages []byte, t *table, now time.Time) []byte {
 	}
 	var progress rib.MonitorProgress
 	f.updates, progress = t.monitor.AppendUpdates(f.updates[:0], &f.buffers)
-	t.pendingCount = progress.PendingCount
-	if t.marker == markerAwaitsRoutes && !progress.HasBacklog {
+	t.pendingCount, t.peer.isRevoked = progress.PendingCount, t.peer.isRevoked || progress.IsRevoked
+	if t.marker == markerAwaitsRoutes && !progress.HasBacklog && !progress.IsRevoked {
 		f.updates, t.marker = bgp.AppendEndOfRIB(f.updates, t.family), markerSent
 	}
 	header := t.peer.session.Peer

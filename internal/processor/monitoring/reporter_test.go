@@ -35,6 +35,7 @@ func (discardingFIB) WaitInstalled(context.Context, uint64) error { return nil }
 // testRouter has one neighbor, whose routes are in a real RIB.
 type testRouter struct {
 	*Reporter
+	tables       *rib.RIB
 	routes       *rib.Neighbor
 	stream       *rib.Stream
 	connectionID atomic.Uint64
@@ -68,7 +69,7 @@ func startRouter(t *testing.T) *testRouter {
 		t.Fatal(err)
 	}
 	tables := rib.New(rib.Options{Settings: rib.Settings{AS: 64500}, FIB: discardingFIB{}})
-	r := &testRouter{listener: listener, routes: tables.AddNeighbor(rib.NeighborConfig{
+	r := &testRouter{listener: listener, tables: tables, routes: tables.AddNeighbor(rib.NeighborConfig{
 		Source: route.FirstNeighborSource, Address: testPeer.Address, AS: testPeer.AS, Import: policy.RejectAll, Export: policy.RejectAll,
 	})}
 	r.stream = r.routes.Open(rib.SessionParameters{FourByteAS: true, Families: route.NewFamilySet(route.IPv4), RouterID: testPeer.RouterID})

@@ -153,6 +153,9 @@ func (s *station) sendMessages(ctx context.Context, socket net.Conn) error {
 		var progress feedProgress
 		messages, progress = f.appendTurn(messages, startTime)
 		rest += restFactor * min(time.Since(startTime), pollInterval)
+		for _, address := range progress.revokedPeers {
+			s.logger.Warn("BMP station is too far behind for a full table, and gets the neighbor's routes again", "neighbor", address)
+		}
 		if len(messages) > 0 {
 			if _, err := socket.Write(messages); err != nil {
 				return err

@@ -22,7 +22,7 @@ func (t *table) originateDefaultRoute(configs []NeighborConfig) {
 	if isNeeded == (hasID && t.states.At(id).flags.has(flagNeedsRecord)) {
 		return
 	}
-	// It fails only while the table is full, which the limits report.
+	// The limits on import leave IDs for it (getReferenceLimit).
 	_ = visitPrefixes(t, []route.Prefix{prefix}, func(*route.Prefix) route.Prefix { return prefix }, func(id uint32, _ *route.Prefix) {
 		t.states.At(id).flags ^= flagNeedsRecord
 		t.markOutdated(id)

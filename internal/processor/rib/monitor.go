@@ -31,8 +31,9 @@ type Monitor struct {
 	isPostPolicy bool
 	// backlog gets half of each batch, so every prefix is reported although changed never becomes empty.
 	changed, backlog bitset.Set
-	// reported has the prefixes for which the reader has a path. Their IDs are not freed.
-	reported bitset.Set
+	// reported has the prefixes for which the reader has a path. Their IDs are not freed, unless the Monitor is revoked.
+	reported  bitset.Set
+	isRevoked bool
 }
 
 // NewMonitor returns a Monitor of the neighbor's paths as they were received, or with
@@ -53,9 +54,10 @@ func (n *Neighbor) NewMonitor(family route.Family, isPostPolicy bool) *Monitor {
 }
 
 // Close ends the Monitor.
-func (m *Monitor) Close() {
-	in := m.in
-	in.modify(func() { in.monitors = slices.DeleteFunc(in.monitors, func(other *Monitor) bool { return other == m }) })
+func (m *Monitor) Close() { m.in.modify(m.detach) }
+
+func (m *Monitor) detach() {
+	m.in.monitors = slices.DeleteFunc(m.in.monitors, func(other *Monitor) bool { return other == m })
 }
 
 func (m *Monitor) read(action func()) {
@@ -87,6 +89,9 @@ type MonitorBuffers struct {
 type MonitorProgress struct {
 	PendingCount int
 	HasBacklog   bool
+	// IsRevoked is set once the table has needed the prefix IDs of withdrawals that the Monitor had yet to report.
+	// It reports nothing more. The reader must forget the routes, and start again with a new Monitor.
+	IsRevoked bool
 }
 
 // AppendUpdates appends the UPDATEs of the next batch, with four-byte AS numbers.
@@ -101,7 +106,7 @@ func (m *Monitor) AppendUpdates(updates []byte, b *MonitorBuffers) (_ []byte, pr
 		if len(b.ids) > 0 {
 			updates = m.appendBatch(updates, b, changedCount)
 		}
-		progress = MonitorProgress{PendingCount: m.changed.Len() + m.backlog.Len(), HasBacklog: m.backlog.Len() > 0}
+		progress = MonitorProgress{PendingCount: m.changed.Len() + m.backlog.Len(), HasBacklog: m.backlog.Len() > 0, IsRevoked: m.isRevoked}
 	})
 	return updates, progress
 }
@@ -262,17 +267,40 @@ func (in *adjRIBIn) reportFlush() {
 	}
 }
 
-// excludeMonitoredIDs removes from freeIDs, and keeps for the next reclamation, the prefixes
-// whose withdrawal a Monitor has yet to report. It needs exclusive access.
-func (in *adjRIBIn) excludeMonitoredIDs(freeIDs []uint32) []uint32 {
-	for _, m := range in.monitors {
-		freeIDs = slices.DeleteFunc(freeIDs, func(id uint32) bool {
-			isReported := m.reported.Has(id)
-			if isReported {
-				in.table.unused.Add(id)
+// addMonitoredPrefixes adds to referenced the prefixes of t.unused whose withdrawal a Monitor may have yet to report. While the table
+// exceeds its limit, it first revokes the Monitors with more than an equal share of getMonitoredLimit. It needs exclusive access.
+func (t *table) addMonitoredPrefixes(referenced *bitset.Set) {
+	pendingSets := map[*Monitor]*bitset.Set{}
+	for neighbor := range t.rib.topology.Load().iterateNeighbors {
+		for _, m := range neighbor.received[t.family].monitors {
+			pending := new(bitset.Set)
+			addIntersection(pending, &m.changed, &m.reported, &t.unused)
+			addIntersection(pending, &m.backlog, &m.reported, &t.unused)
+			if pending.Len() > 0 {
+				pendingSets[m] = pending
 			}
-			return isReported
-		})
+		}
 	}
-	return freeIDs
+	l, monitored, needsIDs := &t.rib.importer.limiter, bitset.Set{}, t.exceedsPrefixLimit()
+	for m, pending := range pendingSets {
+		if needsIDs && pending.Len() > l.getMonitoredLimit()/len(pendingSets) {
+			m.detach()
+			m.changed, m.backlog, m.reported, m.isRevoked = bitset.Set{}, bitset.Set{}, bitset.Set{}, true
+		} else {
+			monitored.AddSet(pending)
+		}
+	}
+	l.tables[t.family].monitoredCount = monitored.Len()
+	referenced.AddSet(&monitored)
+}
+
+// addIntersection adds to result the IDs that all of sets have. Its time follows the smallest of them.
+func addIntersection(result *bitset.Set, sets ...*bitset.Set) {
+	slices.SortFunc(sets, func(a, b *bitset.Set) int { return a.Len() - b.Len() })
+	var common bitset.Set
+	common.AddSet(sets[0])
+	for _, set := range sets[1:] {
+		common.IntersectSet(set)
+	}
+	result.AddSet(&common)
 }

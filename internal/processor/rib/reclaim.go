@@ -27,7 +27,8 @@ func needsCompaction(replacedCount, setCount, pathCount int) bool {
 func (t *table) needsReclamation(divisor int) (hasAttributes, hasPrefixes bool) {
 	hasAttributes = needsCompaction(t.replacedCount/divisor/4, t.attributes.Len(), t.index.Len()) || t.attributes.HasLargeSizeDoubled() ||
 		t.isStoreFull || t.isCompactionDue.Load()
-	return hasAttributes, t.newUnusedCount/divisor > t.getReclamationThreshold() && !t.index.IsPinned()
+	hasPrefixes = t.newUnusedCount/divisor > t.getReclamationThreshold() || t.needsMonitoredPrefixes()
+	return hasAttributes, hasPrefixes && !t.index.IsPinned()
 }
 
 func (t *table) getReclamationThreshold() int { return minUnusedCount + t.index.Len()/256 }
@@ -126,6 +127,10 @@ func (t *table) reclaimPrefixes() {
 		exported.AddSet(&t.mirror.differing)
 		exported.AddSet(&t.mirror.uncompared)
 	}
+	for _, late := range t.lateInputs {
+		exported.AddSet(&late.suspect[t.family])
+	}
+	t.addMonitoredPrefixes(exported)
 	// A slow reader can keep a whole table waiting, so those prefixes must cost no lookup.
 	var freeIDs []uint32
 	for id := range t.unused.All() {
@@ -141,7 +146,6 @@ func (t *table) reclaimPrefixes() {
 		in := neighbor.received[t.family]
 		unanswered := in.queries.getUnanswered()
 		freeIDs = slices.DeleteFunc(freeIDs, func(id uint32) bool { return in.paths.Get(id) != 0 || unanswered.Has(id) })
-		freeIDs = in.excludeMonitoredIDs(freeIDs)
 	}
 	if !t.export.ForgetUnconfirmed(freeIDs) {
 		return

@@ -24,6 +24,8 @@ type tableLimiter struct {
 	referencedCount atomic.Int64
 	// It was measured at measurementTime, and has been above its limit since excessTime unless that is zero.
 	measurementTime, excessTime time.Time
+	// monitoredCount is the number of prefix IDs that the last reclamation has left to Monitors.
+	monitoredCount int
 	// checkedRecordBytes is the size of the store of records at its last check.
 	checkedRecordBytes int64
 	// recordBytes is the size of that store, garbage included, for readers without the table's mutex.
@@ -33,9 +35,24 @@ type tableLimiter struct {
 }
 
 // getReferenceLimit returns the number of prefix IDs that streams may refer to beyond the shared limit.
+// Import thus stops 1/32 short of the index's capacity, and leaves the rest to the local, IGP and default routes.
 func (l *limiter) getReferenceLimit() int64 {
 	maxPrefixCount := l.maxPrefixCount.Load()
 	return min(addGarbageAllowance(maxPrefixCount), prefixindex.Capacity*31/32-addGarbageAllowance(maxPrefixCount))
+}
+
+// getMonitoredLimit returns the number of prefix IDs that Monitors may refer to in a table that exceeds its limit.
+// It is half of the garbage allowance, so they never make the table overfull.
+func (l *limiter) getMonitoredLimit() int { return int(l.maxPrefixCount.Load() / 32) }
+
+func (t *table) exceedsPrefixLimit() bool {
+	return int64(t.index.Len()) > t.rib.importer.limiter.maxPrefixCount.Load()
+}
+
+// needsMonitoredPrefixes reports whether a reclamation is due that revokes a Monitor. It needs the selection lock.
+func (t *table) needsMonitoredPrefixes() bool {
+	l := &t.rib.importer.limiter
+	return l.tables[t.family].monitoredCount > l.getMonitoredLimit() && t.unused.Len() > 0 && t.exceedsPrefixLimit()
 }
 
 // limitReferencedPrefixes keeps a neighbor that does not read from delaying the import of the

@@ -173,7 +173,7 @@ func (tx *Transaction) SetPorts(ports []Port) {
 	}
 	tx.changesRules = tx.changesRules || !slices.EqualFunc(previous.ports, current.ports, Port.hasSameConfig)
 	if current.igp != previous.igp {
-		_ = tx.SetLocalRoutes(current.localRoutes) // It fails only while the table is full, which the limits report.
+		_ = tx.SetLocalRoutes(current.localRoutes) // The limits on import leave IDs for them (getReferenceLimit).
 	}
 	for _, table := range r.tables {
 		table.abandonPorts(func(port route.PortID) bool {
