@@ -3,6 +3,7 @@ package rib
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 
 	"nsfr/internal/processor/rib/nexthopid"
 	"nsfr/internal/wire/bgp"
@@ -27,7 +28,39 @@ func (r *importRules) findAttachedHost(address netip.Addr) route.PortID {
 	if r.basePort == route.NoPort || !address.IsValid() || !route.IsAttachedAddress(r.subnets[route.FamilyOf(address)], address) {
 		return route.NoPort
 	}
-	return r.nextHops.Intern(route.NextHopKey{Port: r.basePort, Address: address})
+	id := r.nextHops.Intern(route.NextHopKey{Port: r.basePort, Address: address})
+	if id == route.NoPort {
+		r.lacksAttachedID.Store(true)
+	}
+	return id
+}
+
+// retryAttachedNextHops evaluates the paths of the neighbors again for which findAttachedHost had no ID, once
+// the unused ones are freed. The limits keep the others below the pool's size.
+func (r *RIB) retryAttachedNextHops() {
+	if int64(r.nextHops.CountAttached()) > addGarbageAllowance(nexthopid.MaxSharedAttachedCount) || !r.hasPathWithoutAttachedID() {
+		return
+	}
+	r.Commit(func(tx *Transaction) {
+		for n := range r.topology.Load().iterateNeighbors {
+			if n.lacksAttachedID() {
+				n.warnOfFullPool("routes have waited for the release of unused third-party next hops")
+				tx.configs[n], tx.changesRules = n.config, true
+			}
+		}
+	})
+}
+
+func (r *RIB) hasPathWithoutAttachedID() bool {
+	return slices.ContainsFunc(r.topology.Load().neighbors, func(n *Neighbor) bool { return n != nil && n.lacksAttachedID() })
+}
+
+func (n *Neighbor) lacksAttachedID() bool {
+	return slices.ContainsFunc(n.received[:], func(in *adjRIBIn) bool {
+		in.mutex.RLock()
+		defer in.mutex.RUnlock()
+		return in.view.rules.lacksAttachedID.Load()
+	})
 }
 
 // countAttachedHosts returns the number in the family with the most and in both. They include those of unreferenced sets.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"sync/atomic"
 
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/rib/bestpath"
@@ -58,6 +59,8 @@ type importRules struct {
 	subnets  [route.FamilyCount]netip.Prefix
 	basePort route.PortID
 	nextHops *nexthopid.Table
+	// lacksAttachedID is set once these rules have rejected a path because no ID was free for its next hop.
+	lacksAttachedID *atomic.Bool
 	// portsByPeer resolves third-party next hops (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1).
 	portsByPeer map[netip.Addr]route.PortID
 	// igp is nil unless isLoopback is set.
@@ -81,7 +84,7 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 		nextHops:    topology.nextHops,
 		portsByPeer: topology.portsByPeer,
 	}
-	rules.recordsDigest = rules.policy.GetRecordsDigest()
+	rules.recordsDigest, rules.lacksAttachedID = rules.policy.GetRecordsDigest(), new(atomic.Bool)
 	if config.IsLoopback {
 		rules.isLoopback, rules.igp = true, topology.igp
 	}
@@ -139,7 +142,7 @@ func (r *importRules) getClassKey() rulesKey {
 // matter only if a path has a third-party next hop.
 func (r *importRules) classifiesLike(other *importRules, hasThirdPartyNextHop bool) bool {
 	return r.getClassKey() == other.getClassKey() && (!hasThirdPartyNextHop || maps.Equal(r.portsByPeer, other.portsByPeer)) &&
-		r.igp.resolvesLike(other.igp, hasThirdPartyNextHop)
+		r.igp.resolvesLike(other.igp, hasThirdPartyNextHop) && !other.lacksAttachedID.Load()
 }
 
 // findPort returns route.NoPort if nothing leads to the next hop. isThirdParty is set if a new port could change the result.

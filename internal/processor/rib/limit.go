@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"nsfr/internal/config"
 	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/processor/rib/prefixindex"
@@ -58,12 +60,13 @@ type limiter struct {
 	memoryBytes, maxRecordBytes int64
 	tables                      [route.FamilyCount]tableLimiter
 	copierPins                  prefixPinSet
+	poolWarningLimit            rate.Sometimes
 }
 
 func (l *limiter) initialize() {
 	l.requests, l.minPrefixCount = make(chan chan struct{}), minSharedPrefixCount
 	l.maxPrefixCount.Store(minSharedPrefixCount)
-	l.maxRecordBytes = defaultMaxRecordBytes
+	l.maxRecordBytes, l.poolWarningLimit.Interval = defaultMaxRecordBytes, poolWarningInterval
 }
 
 // updateLimits derives the shared limits from those of the neighbors.

@@ -73,11 +73,11 @@ type multipathFinder struct {
 	lastID      route.PortID
 }
 
-// findSet returns the set of the best path of result, or route.NoPort if that path is alone.
-func (f *multipathFinder) findSet(t *topology, result *rowDecision) route.PortID {
+// findSet returns the set of the best path of result, or route.NoPort if that path is alone or no ID is free.
+func (f *multipathFinder) findSet(t *topology, result *rowDecision) (set route.PortID, lacksID bool) {
 	best := result.best
 	if t.settings.MaximumPaths < 2 || len(result.Candidates) < 2 || best.IsInternal || best.Port == route.DiscardPort {
-		return route.NoPort
+		return route.NoPort, false
 	}
 	f.equalPaths, f.members = f.equalPaths[:0], append(f.members[:0], best.Port)
 	for index := range result.Candidates {
@@ -94,7 +94,7 @@ func (f *multipathFinder) findSet(t *topology, result *rowDecision) route.PortID
 	if !slices.Equal(f.members, f.lastMembers) {
 		f.lastMembers, f.lastID = append(f.lastMembers[:0], f.members...), t.internMembers(f.members)
 	}
-	return f.lastID
+	return f.lastID, f.lastID == route.NoPort && len(f.members) > 1
 }
 
 func (f *multipathFinder) addMember(t *topology, port route.PortID) {

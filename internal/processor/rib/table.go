@@ -133,6 +133,8 @@ const (
 	flagInherited
 	// flagNeedsRecord marks the default prefix while a neighbor has default_originate.
 	flagNeedsRecord
+	// flagLacksSet marks a prefix for whose multipath set no ID was free. A collection that frees one selects it again.
+	flagLacksSet
 
 	// configuredFlags outlast a selection.
 	configuredFlags = flagOriginated | flagNeedsRecord

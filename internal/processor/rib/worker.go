@@ -79,6 +79,8 @@ type rowDecision struct {
 	best, backup *candidate
 	// multipath is the set of best, or route.NoPort.
 	multipath route.PortID
+	// lacksSet is set if best has a set, for which no ID is free.
+	lacksSet bool
 }
 
 var workerPool = sync.Pool{New: func() any { return new(worker) }}
@@ -308,7 +310,7 @@ func (w *worker) decideRow(result *rowDecision, rowIndex int, id uint32) {
 	}
 	result.Candidates = w.candidates[:count]
 	result.best, result.backup = result.SelectBest(), nil
-	result.multipath = w.multipath.findSet(w.topology, result)
+	result.multipath, result.lacksSet = w.multipath.findSet(w.topology, result)
 }
 
 // applyDecision computes the state of one prefix. Each of w.awaitedBackups stays
@@ -341,6 +343,9 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 		item.isUnused = !hasPath && state.localPort == route.NoPort
 	}
 	state.flags &= configuredFlags
+	if result.lacksSet {
+		state.flags |= flagLacksSet
+	}
 	state.entry.Flags = w.getEntryFlags(state.entry, installed, len(result.Candidates))
 	item.isDisplaced = wasLoaded && state.entry.Source != installed.Source && !installed.IsIGPRoute() // No neighbor holds that.
 	if result.ExcludedPort != state.entry.Port {

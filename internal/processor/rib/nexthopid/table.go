@@ -19,7 +19,7 @@ const (
 	dynamicIDCount = math.MaxUint16 - int(route.FirstDynamicNextHop) + 1
 	// undefinedNextHop stands for an ID without a definition. It is never up.
 	undefinedNextHop = route.FirstDynamicNextHop
-	// maxMultipathSetCount bounds the distinct sets. A prefix that needs a further one gets only a backup.
+	// maxMultipathSetCount bounds the distinct sets. A prefix that needs a further one gets only a backup until one is free.
 	maxMultipathSetCount = 8192
 	// MaxSharedAttachedCount limits the sum over all neighbors. It leaves IDs for the imports that are running.
 	MaxSharedAttachedCount = 20_000
@@ -30,6 +30,8 @@ const (
 	CollectionInterval = 30 * time.Second
 	// pressureInterval replaces it while the attached next hops exceed what the neighbors may use together.
 	pressureInterval = 100 * time.Millisecond
+	// setPressureInterval replaces it while prefixes wait for a set. Each adds retryInterval, far above the cost of its selection.
+	setPressureInterval, retryInterval = time.Second, 5 * time.Microsecond
 )
 
 // Table holds the dynamic IDs of one RIB. It is safe for concurrent use.
@@ -44,6 +46,8 @@ type Table struct {
 	ids                          map[route.NextHopKey]route.PortID
 	attachedCount, setCount      int
 	lastLocalIndex, lastStreamID int
+	// waitingCount is the number of prefixes without a set at the last collection, or 1 if it was 0 and a set has been refused since.
+	waitingCount int
 	// interned holds the IDs that intern has returned since the start of the last collection, and idle those that it found unused.
 	interned, idle  bitset.Set
 	collectionTimer *time.Timer
@@ -89,6 +93,10 @@ func (t *Table) internLocked(key route.NextHopKey) route.PortID {
 func (t *Table) allocate(key route.NextHopKey) route.PortID {
 	count, limit := t.getCounter(&key)
 	if *count == limit {
+		if count == &t.setCount && t.waitingCount == 0 {
+			t.waitingCount = 1
+			t.scheduleCollection()
+		}
 		return route.NoPort
 	}
 	if t.slots.Load() == nil {
@@ -126,11 +134,28 @@ func findFreeIndex(last int, isFree func(index int) bool) int {
 
 // scheduleCollection needs mutex.
 func (t *Table) scheduleCollection() {
-	if t.attachedCount > MaxSharedAttachedCount {
+	switch {
+	case t.attachedCount > MaxSharedAttachedCount:
 		t.collectionTimer.Reset(pressureInterval)
-	} else if len(t.ids) > 0 {
+	case t.waitingCount > 0:
+		t.collectionTimer.Reset(min(setPressureInterval+time.Duration(t.waitingCount)*retryInterval, CollectionInterval))
+	case len(t.ids) > 0:
 		t.collectionTimer.Reset(CollectionInterval)
 	}
+}
+
+// HasFreeSet reports whether Intern would accept a new multipath set.
+func (t *Table) HasFreeSet() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.setCount < maxMultipathSetCount
+}
+
+// CountAttached returns the number of attached next hops, unused ones included.
+func (t *Table) CountAttached() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.attachedCount
 }
 
 // StartCollection precedes the search for the IDs in use. Those that Intern returns from now on count as used.
@@ -144,10 +169,11 @@ func (t *Table) StartCollection() {
 func HasDynamicNextHop(entry route.Entry) bool { return (entry.Port | entry.Backup).IsDynamic() }
 
 // FreeUnused ends a collection that has found the IDs of used, and returns the stream IDs that it has freed.
-// With keepsDefined, each ID that has a stream ID counts as used.
-func (t *Table) FreeUnused(used *bitset.Set, keepsDefined bool) (freed []route.DynamicNextHop) {
+// With keepsDefined, each ID that has a stream ID counts as used. waitingCount is the number of prefixes that lack their set.
+func (t *Table) FreeUnused(used *bitset.Set, keepsDefined bool, waitingCount int) (freed []route.DynamicNextHop) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.waitingCount = waitingCount
 	defer t.scheduleCollection()
 	slots := t.slots.Load()
 	used.AddSet(&t.interned)
