@@ -114,9 +114,9 @@ func TestAuthentication(t *testing.T) {
 	}
 }
 
-func TestInvalidTLVsAreRejectedAndCounted(t *testing.T) {
+func TestLSPIgnoresOnlyItsInvalidTLVs(t *testing.T) {
 	invalid := map[string][]byte{
-		"TLV beyond the PDU":   {250, 3, 0},
+		"second prefix":        {tlvIPv4Prefixes, 8, 0, 0, 0, 1, 8, 12, 0, 0},
 		"empty area":           {tlvAreas, 1, 0},
 		"short area":           {tlvAreas, 2, 3, 0x49},
 		"short address":        {tlvIPv4Addresses, 3, 10, 0, 0},
@@ -126,19 +126,27 @@ func TestInvalidTLVsAreRejectedAndCounted(t *testing.T) {
 		"short IPv6 prefix":    {tlvIPv6Prefixes, 7, 0, 0, 0, 1, 0, 16, 0x20},
 		"absent IPv4 sub-TLVs": {tlvIPv4Prefixes, 6, 0, 0, 0, 1, ipv4SubTLVFlag | 8, 10},
 	}
-	var counters DropCounters
-	for name, tlvs := range invalid {
-		_, err := Decode(buildLSP("", tlvs...), "")
-		counters.CountError(err)
-		if err == nil {
-			t.Errorf("%s: no error", name)
+	before, after := []byte{tlvIPv4Prefixes, 6, 0, 0, 0, 1, 8, 10}, []byte{tlvIPv4Prefixes, 6, 0, 0, 0, 2, 8, 11}
+	expected := Content{Prefixes: []Prefix{
+		{Prefix: netip.MustParsePrefix("10.0.0.0/8"), Metric: 1}, {Prefix: netip.MustParsePrefix("11.0.0.0/8"), Metric: 2},
+	}}
+	for name, tlv := range invalid {
+		data := buildLSP("", bytes.Join([][]byte{before, tlv, after}, nil)...)
+		if pdu, err := Decode(data, ""); err != nil || !reflect.DeepEqual(pdu.(*LSP).Content, expected) || !bytes.Equal(pdu.(*LSP).Data, data) {
+			t.Errorf("%s: decoded %+v, %v, expected %+v and the same bytes", name, pdu, err, expected)
 		}
 	}
+}
+
+func TestInvalidPDUsAreRejectedAndCounted(t *testing.T) {
+	var counters DropCounters
+	_, err := Decode(buildLSP("", 250, 3, 0), "")
+	counters.CountError(err)
 	levelOne := testHello.Encode("", 0)
 	levelOne[8] = 1
-	_, err := Decode(levelOne, "")
+	_, err = Decode(levelOne, "")
 	counters.CountError(err)
-	if expected := (DropCounters{Malformed: uint64(len(invalid)), Unsupported: 1}); counters != expected {
+	if expected := (DropCounters{Malformed: 1, Unsupported: 1}); counters != expected {
 		t.Errorf("counters %+v, expected %+v", counters, expected)
 	}
 }

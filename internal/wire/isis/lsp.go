@@ -131,21 +131,30 @@ func (l *LSP) decode(data []byte, tlvs tlvSequence) error {
 		return newMalformedError("LSP %s has the wrong checksum %#04x", l.ID, l.Checksum)
 	}
 	l.Overload = data[flagsOffset]&flagOverload != 0
-	return tlvs.decodeEach(func(tlvType byte, value []byte) (isValid bool) {
-		switch tlvType {
-		case tlvHostname:
-			l.Hostname, isValid = string(value), true
-		case tlvNeighbors:
-			l.Neighbors, isValid = decodeNeighbors(l.Neighbors, value)
-		case tlvIPv4Prefixes:
-			l.Prefixes, isValid = decodePrefixes(l.Prefixes, value, netip.IPv4Unspecified())
-		case tlvIPv6Prefixes:
-			l.Prefixes, isValid = decodePrefixes(l.Prefixes, value, netip.IPv6Unspecified())
-		default:
-			isValid = l.decodeValue(tlvType, value)
+	for tlvType, value := range tlvs.all {
+		// RFC 8918 section 4: an invalid TLV is ignored, and the LSP is still stored and flooded.
+		if extended := l.Content; extended.decodeTLV(tlvType, value) {
+			l.Content = extended
 		}
-		return isValid
-	})
+	}
+	return nil
+}
+
+// decodeTLV reports whether value is valid. If not, c may hold a part of it.
+func (c *Content) decodeTLV(tlvType byte, value []byte) (isValid bool) {
+	switch tlvType {
+	case tlvHostname:
+		c.Hostname, isValid = string(value), true
+	case tlvNeighbors:
+		c.Neighbors, isValid = decodeNeighbors(c.Neighbors, value)
+	case tlvIPv4Prefixes:
+		c.Prefixes, isValid = decodePrefixes(c.Prefixes, value, netip.IPv4Unspecified())
+	case tlvIPv6Prefixes:
+		c.Prefixes, isValid = decodePrefixes(c.Prefixes, value, netip.IPv6Unspecified())
+	default:
+		isValid = c.decodeValue(tlvType, value)
+	}
+	return isValid
 }
 
 // computeFletcherSums returns the two sums of ISO 8473 annex C over an LSP, from its ID on.
