@@ -50,13 +50,7 @@ func (i *Instance) receiveLSP(source *circuit, lsp *wire.LSP, now time.Time) err
 	case stored != nil && lsp.Compare(stored.Summary) == 0:
 		source.queueSummary(lsp.Summary)
 	case lsp.ID.GetSystemID() == i.config.SystemID:
-		// Section 7.3.16.1: an earlier life of this router left it. The answer is a newer LSP or a purge.
-		i.counters.SupersededLSPs++
-		if i.counters.SupersededLSPs == 1 {
-			i.origination = throttle{} // That LSP can draw transit traffic until it is replaced (RFC 3277).
-		}
-		i.superseded[lsp.ID], i.origination.isRequested = max(i.superseded[lsp.ID], lsp.Sequence), true
-		delete(source.unacknowledged, lsp.ID)
+		i.supersedeOwnLSP(source, lsp.Summary)
 	case i.database.size+i.database.getGrowth(lsp) > max(MaxDatabaseSize, i.database.size):
 		i.reportDatabaseFull(now)
 		return fmt.Errorf("LSP %s exceeds the database limit of %d bytes", lsp.ID, MaxDatabaseSize)
@@ -72,6 +66,16 @@ func (i *Instance) receiveLSP(source *circuit, lsp *wire.LSP, now time.Time) err
 	return nil
 }
 
+// supersedeOwnLSP answers a version that an earlier life of this router left with a newer LSP or a purge (section 7.3.16.1).
+func (i *Instance) supersedeOwnLSP(source *circuit, held wire.Summary) {
+	i.counters.SupersededLSPs++
+	if i.counters.SupersededLSPs == 1 {
+		i.origination = throttle{} // That LSP can draw transit traffic until it is replaced (RFC 3277).
+	}
+	i.superseded[held.ID], i.origination.isRequested = max(i.superseded[held.ID], held.Sequence), true
+	delete(source.unacknowledged, held.ID)
+}
+
 // receiveSNP is ISO 10589 section 7.3.15.2.
 func (i *Instance) receiveSNP(source *circuit, snp *wire.SNP) error {
 	if snp.Source != source.adjacency.Neighbor {
@@ -79,10 +83,12 @@ func (i *Instance) receiveSNP(source *circuit, snp *wire.SNP) error {
 	}
 	for _, summary := range snp.Entries {
 		stored := i.database.entries[summary.ID]
-		switch {
+		switch isNewer := stored == nil || summary.Compare(stored.Summary) > 0; {
 		case stored == nil && (summary.IsPurge() || summary.Sequence == 0):
 			delete(i.overload.awaited, summary.ID)
-		case stored == nil || summary.Compare(stored.Summary) > 0:
+		case isNewer && summary.ID.GetSystemID() == i.config.SystemID:
+			i.supersedeOwnLSP(source, summary) // The LSP itself may have the digest of an earlier password.
+		case isNewer:
 			i.requestLSP(source, summary)
 		case summary.Compare(stored.Summary) < 0:
 			source.queueLSP(summary.ID)
