@@ -89,7 +89,7 @@ type startProgress struct {
 	settledAt time.Time
 }
 
-// hasInternalRoutes does not wait for an unreachable neighbor. In a network that starts as a whole, the overload itself would hide it.
+// hasInternalRoutes waits for no disabled or unreachable neighbor. In a network that starts as a whole, the overload itself hides some.
 // Nor does it wait for a quiet network, since each router there that clears its bit would delay all others.
 func (g *igp) hasInternalRoutes(progress *startProgress, now time.Time) bool {
 	g.mutex.Lock()
@@ -97,7 +97,9 @@ func (g *igp) hasInternalRoutes(progress *startProgress, now time.Time) bool {
 	isSynchronized := isStarting && g.instance.IsSynchronized()
 	g.mutex.Unlock()
 	current := g.active.topology.Load()
-	addresses := current.listLoopbackNeighbors()
+	addresses := slices.DeleteFunc(current.listLoopbackNeighbors(), func(address netip.Addr) bool {
+		return current.config.FindNeighbor(address).Disabled
+	})
 	if !isStarting || len(addresses) == 0 {
 		return true
 	}
