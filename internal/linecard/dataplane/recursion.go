@@ -37,20 +37,39 @@ func (f *forwarder) hashFlow(index int) uint32 {
 	return uint32((hash ^ hash>>32) * 0x9e3779b97f4a7c15 >> 32)
 }
 
-// resolveSources replaces the recursive next hops and multipath sets in the routes to the sources of packets from link.
-// A packet may arrive over any of the equal-cost paths and their alternates.
+// resolveSources replaces the next hops in the routes to the sources of packets from link with ports. The backup
+// becomes any one on link: a packet may arrive over each path of the port and of the backup, and over their alternates.
 func (t *egressTable) resolveSources(routes *fib.Table, link *ethernetLink, entries []route.Entry) {
 	for index, entry := range entries {
-		entries[index] = routes.ResolveEntry(entry, 0)
-		for _, member := range routes.GetMembers(entry.Backup) {
-			if t.leadsToLink(member, link) {
-				entries[index].Backup = member
-			}
+		if (entry.Port | entry.Backup).IsPort() {
+			continue
 		}
-		for _, path := range routes.GetPaths(entry.Port) {
-			if t.leadsToLink(path.Port, link) || t.leadsToLink(path.Backup, link) {
-				entries[index].Port, entries[index].Backup = path.Port, path.Backup
-			}
+		entries[index] = routes.ResolveEntry(entry, 0)
+		if port := t.findPortOnLink(routes, link, entry.Port); port != route.NoPort {
+			entries[index].Backup = port
+		} else if port = t.findPortOnLink(routes, link, entry.Backup); port != route.NoPort {
+			entries[index].Backup = port
 		}
 	}
+}
+
+// findPortOnLink takes a next hop of any kind. It returns route.NoPort if that does not lead to link.
+func (t *egressTable) findPortOnLink(routes *fib.Table, link *ethernetLink, id route.PortID) route.PortID {
+	if t.leadsToLink(id, link) {
+		return id
+	}
+	for _, member := range routes.GetMembers(id) {
+		if t.leadsToLink(member, link) {
+			return member
+		}
+	}
+	for _, path := range routes.GetPaths(id) {
+		if t.leadsToLink(path.Port, link) {
+			return path.Port
+		}
+		if t.leadsToLink(path.Backup, link) {
+			return path.Backup
+		}
+	}
+	return route.NoPort
 }
