@@ -19,6 +19,7 @@ func (c *card) newInterfaceManager(stateDirectory string) *kernelnet.Manager {
 	c.devices.Store(&kernelnet.Links{})
 	return kernelnet.NewManager(kernelnet.Options{
 		RecordPath: filepath.Join(stateDirectory, interfacesFileName), Logger: c.logger, OnNeighbors: c.plane.SetNeighbors,
+		OnFailures: c.wakeup.Notify,
 		OnLinks: func(links *kernelnet.Links) {
 			c.devices.Store(links)
 			c.kernelRoutesDue.Notify()

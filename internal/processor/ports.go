@@ -170,7 +170,7 @@ func (a *active) listRIBPorts(ports map[string]cardlink.Port) []rib.Port {
 		}
 		states = append(states, rib.Port{
 			ID: port.ID, Name: port.Name, Peers: peers, Subnets: port.Ethernet.Prefixes, BasePort: ports[port.Ethernet.Interface].ID,
-			Up: !current.Down || port.IsLoopback, IsDisabled: port.Disabled, FailedFamilies: failed,
+			Up: !current.Down || port.IsLoopback, IsDisabled: port.Disabled, FailedFamilies: failed, FailedHosts: current.FailedHosts,
 		})
 	}
 	slices.SortFunc(states, func(a, b rib.Port) int { return cmp.Compare(a.ID, b.ID) })

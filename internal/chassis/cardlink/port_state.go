@@ -18,6 +18,8 @@ type PortState struct {
 	// History goes into the directory.
 	History   fib.PortHistory `json:",omitzero"`
 	Adjacency isis.Adjacency  `json:",omitzero"`
+	// FailedHosts has, for a base port, the peers and attached next hops that do not answer ARP or Neighbor Discovery.
+	FailedHosts route.AddressList `json:",omitzero"`
 }
 
 // PathState is the state of the BFD session that protects one family of a port.

@@ -24,6 +24,7 @@ import (
 	"nsfr/internal/platform/monotonic"
 	"nsfr/internal/platform/packetsocket"
 	"nsfr/internal/platform/wait"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -70,6 +71,8 @@ type Options struct {
 	// These get each new state, which they may keep. No two calls of one of them overlap.
 	OnLinks     func(*Links)
 	OnNeighbors func(Neighbors)
+	// OnFailures, unless nil, follows each change of the results of GetFailedNextHops.
+	OnFailures func()
 }
 
 // settings holds the arguments of SetInterfaces, by device name.
@@ -84,6 +87,8 @@ type Manager struct {
 	// isUpdateDue is set by new settings and by events other than those of neighbors.
 	isUpdateDue wait.Signal
 	reporter    linkReporter
+	// failedNextHops holds the results of GetFailedNextHops, by device index.
+	failedNextHops atomic.Pointer[map[int]route.AddressList]
 
 	// The fields below belong to Run.
 	applied     *settings
@@ -97,8 +102,10 @@ type Manager struct {
 	// deviceIndexes and nextHops are those of the devices without a fault.
 	deviceIndexes map[int]bool
 	nextHops      map[Host]bool
-	// failures holds Neighbor.UnreachableUntil.
+	// failures holds Neighbor.UnreachableUntil. A next hop stays in it until it is resolved.
 	failures map[Host]monotonic.Time
+	// probedNextHops is nextHops as of the last updateNeighbors.
+	probedNextHops map[Host]bool
 }
 
 // NewManager returns a manager without interfaces.

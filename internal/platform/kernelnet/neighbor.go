@@ -18,6 +18,7 @@ import (
 	"nsfr/internal/platform/linkstate"
 	"nsfr/internal/platform/monotonic"
 	"nsfr/internal/platform/packetsocket"
+	"nsfr/internal/wire/route"
 )
 
 const (
@@ -162,10 +163,7 @@ func (m *Manager) updateNeighbors() error {
 		return fmt.Errorf("list neighbor entries: %w", err)
 	}
 	neighbors, probes, now := Neighbors{}, maps.Clone(m.nextHops), monotonic.Now()
-	maps.DeleteFunc(m.failures, func(_ Host, unreachableUntil monotonic.Time) bool { return now >= unreachableUntil })
-	for host, unreachableUntil := range m.failures {
-		neighbors[host] = Neighbor{UnreachableUntil: unreachableUntil}
-	}
+	maps.DeleteFunc(m.failures, func(host Host, unreachableUntil monotonic.Time) bool { return now >= unreachableUntil && !m.nextHops[host] })
 	for index := range entries {
 		entry := &entries[index]
 		host, mac, isRelevant := m.decodeEntry(entry)
@@ -174,6 +172,9 @@ func (m *Manager) updateNeighbors() error {
 		}
 		if mac != (packetsocket.MAC{}) {
 			neighbors[host] = Neighbor{MAC: mac}
+			delete(m.failures, host)
+		} else if m.nextHops[host] && (entry.State == unix.NUD_FAILED || isManaged(entry) && !m.probedNextHops[host]) {
+			m.failures[host] = cmp.Or(m.failures[host], now) // Its event was lost, or went to the previous process.
 		}
 		switch isNextHop := m.nextHops[host]; {
 		case entry.State&(unix.NUD_PERMANENT|unix.NUD_NOARP) != 0 || isNextHop && isManaged(entry):
@@ -182,6 +183,11 @@ func (m *Manager) updateNeighbors() error {
 			probes[host] = isNextHop
 		}
 	}
+	for host, unreachableUntil := range m.failures {
+		neighbors[host] = Neighbor{UnreachableUntil: unreachableUntil}
+	}
+	m.probedNextHops = m.nextHops
+	m.publishFailedNextHops()
 	if !maps.Equal(neighbors, m.neighbors) {
 		m.neighbors = neighbors
 		m.options.OnNeighbors(neighbors)
@@ -190,4 +196,28 @@ func (m *Manager) updateNeighbors() error {
 		err = cmp.Or(err, probeHost(host, isNextHop))
 	}
 	return err
+}
+
+// GetFailedNextHops returns those of Interface.NextHops that have left the kernel's probes unanswered, and have not answered
+// since. It is safe for concurrent use.
+func (m *Manager) GetFailedNextHops(deviceIndex int) route.AddressList {
+	if failed := m.failedNextHops.Load(); failed != nil {
+		return (*failed)[deviceIndex]
+	}
+	return ""
+}
+
+func (m *Manager) publishFailedNextHops() {
+	addresses, failed := map[int][]netip.Addr{}, map[int]route.AddressList{}
+	for host := range m.failures {
+		if m.nextHops[host] {
+			addresses[host.DeviceIndex] = append(addresses[host.DeviceIndex], host.Address)
+		}
+	}
+	for deviceIndex := range addresses {
+		failed[deviceIndex] = route.NewAddressList(addresses[deviceIndex])
+	}
+	if previous := m.failedNextHops.Swap(&failed); m.options.OnFailures != nil && (previous == nil || !maps.Equal(*previous, failed)) {
+		m.options.OnFailures()
+	}
 }

@@ -11,8 +11,8 @@ import (
 )
 
 // An attached next hop is a host on the subnet of a neighbor's interface that has no port of its own, such as a
-// client of a route server (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1). It is up while that subnet's base port is.
-// The cards resolve its MAC address, and use the backup while they have none.
+// client of a route server (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1). The cards resolve its MAC address, and use
+// a backup on a port while they have none. It is up while that subnet's base port is, unless the card reports that it does not answer.
 
 // maxNeighborAttachedCount limits the attached next hops of one neighbor in each family. The largest exchanges have about 1,000.
 const maxNeighborAttachedCount = 4096

@@ -357,3 +357,21 @@ func TestRecoveryKeepsTheMembersThatMayStillBeResent(t *testing.T) {
 		e.assertEntry("after a member's withdrawal", prefixes[0], "3 {3 4}")
 	})
 }
+
+func TestNextHopThatDoesNotAnswerIsUnusable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, prefix := newExchange(t, newDefiningFIB(), 1, Options{}), makePrefix(route.IPv4, 0)
+		e.announce(1, 20, []uint32{20}, prefix)
+		e.announce(2, 3, []uint32{21, 21}, prefix)
+		for _, step := range []struct {
+			failedHosts route.AddressList
+			expected    string
+		}{
+			{"", "20 3"}, {"10.0.0.20", "3 -"}, {"10.0.0.20 10.0.0.3", "- -"}, {"10.0.0.3", "20 -"}, {"10.0.0.1 10.0.0.2", "20 3"},
+		} {
+			e.ports[0].FailedHosts = step.failedHosts
+			e.SetPorts(e.ports)
+			e.assertEntry("with the failed hosts "+string(step.failedHosts), prefix, step.expected)
+		}
+	})
+}

@@ -75,6 +75,8 @@ type Port struct {
 	IsDisabled bool `json:",omitzero"`
 	// FailedFamilies lists the families whose BFD session has failed while the port is Up.
 	FailedFamilies route.FamilySet `json:",omitzero"`
+	// FailedHosts lists, for a base port, the next hops on its link for which the card has no MAC address.
+	FailedHosts route.AddressList `json:",omitzero"`
 	// Prefix and Cost are those of a destination of the IGP. It is also a local route, unless IsCovered says that
 	// only a shorter prefix reaches it.
 	Prefix    netip.Prefix `json:",omitzero"`

@@ -14,8 +14,9 @@ func (t *topology) isPathReachable(view *adjRIBInView, port route.PortID) bool {
 }
 
 // isSessionLinkUp reports whether port, which is that of neighbor, carries the family of its session.
+// The neighbor itself need not answer: the routes of a route server that restarts stay usable.
 func (t *topology) isSessionLinkUp(neighbor *Neighbor, port route.PortID) bool {
-	return port == route.NoPort || t.isPortUp(port, route.FamilyOf(neighbor.address))
+	return port == route.NoPort || t.isLinkUp(port, route.FamilyOf(neighbor.address))
 }
 
 // CountUnreachablePaths returns how many of FamilyCounters.Accepted have a next hop that is unreachable now.

@@ -19,6 +19,8 @@ type topology struct {
 	// portsByPeer finds a port by a peer address that is not link-local.
 	portsByPeer map[netip.Addr]route.PortID
 	igp         *igpTable
+	// failedHosts holds each element of a Port.FailedHosts with its base port.
+	failedHosts map[linkHost]bool
 	// nextHops is the same table in every snapshot.
 	nextHops *nexthopid.Table
 	// localRoutes is the argument of SetLocalRoutes.
@@ -31,9 +33,27 @@ type topology struct {
 	neighborNames []NeighborName
 }
 
+type linkHost struct {
+	basePort route.PortID
+	address  netip.Addr
+}
+
+// isPortUp reports whether the cards can forward packets of family to the next hop id.
 func (t *topology) isPortUp(id route.PortID, family route.Family) bool {
+	return t.isLinkUp(id, family) && (t.failedHosts == nil || !t.hasHostFailed(id, family))
+}
+
+func (t *topology) isLinkUp(id route.PortID, family route.Family) bool {
 	port := t.getPort(id)
 	return port.Up && !port.FailedFamilies[family] || id == route.DiscardPort
+}
+
+func (t *topology) hasHostFailed(id route.PortID, family route.Family) bool {
+	if key := t.nextHops.FindKey(id); key != nil {
+		return t.failedHosts[linkHost{key.Port, key.Address}]
+	}
+	port := t.getPort(id)
+	return t.failedHosts[linkHost{port.BasePort, port.Peers[family]}]
 }
 
 // getPort returns the base port for an attached next hop.
@@ -68,7 +88,14 @@ func (t *topology) iterateNeighbors(yield func(*Neighbor) bool) {
 func (t *topology) setPorts(portsByID []Port) {
 	t.ports, t.portsByPeer = portsByID, make(map[netip.Addr]route.PortID)
 	t.portNames, t.igp = slices.Clone(t.portNames), t.igp.withPorts(portsByID)
+	t.failedHosts = nil
 	for _, port := range slices.Backward(portsByID) {
+		for address := range port.FailedHosts.All {
+			if t.failedHosts == nil {
+				t.failedHosts = map[linkHost]bool{}
+			}
+			t.failedHosts[linkHost{port.ID, address}] = true
+		}
 		if port.Prefix.IsValid() {
 			t.portNames = hotloop.SetElement(t.portNames, int(port.ID), port.Prefix.String())
 		} else if port.Name != "" {
