@@ -22,13 +22,13 @@ func (r *importRules) isRouteServer() bool {
 	return r.basePort != route.NoPort && !r.isInternal() && !r.enforcesFirstAS
 }
 
-// findAttachedHost returns route.NoPort unless address is that of another host on the neighbor's interface.
-func (r *importRules) findAttachedHost(address netip.Addr) route.PortID {
+// findAttachedHost returns route.NoPort unless address is that of another host on the subnets of basePort.
+func (r *importRules) findAttachedHost(basePort route.PortID, subnets [route.FamilyCount]netip.Prefix, address netip.Addr) route.PortID {
 	address = address.Unmap()
-	if r.basePort == route.NoPort || !address.IsValid() || !route.IsAttachedAddress(r.subnets[route.FamilyOf(address)], address) {
+	if basePort == route.NoPort || !address.IsValid() || !route.IsAttachedAddress(subnets[route.FamilyOf(address)], address) {
 		return route.NoPort
 	}
-	id := r.nextHops.Intern(route.NextHopKey{Port: r.basePort, Address: address})
+	id := r.nextHops.Intern(route.NextHopKey{Port: basePort, Address: address})
 	if id == route.NoPort {
 		r.lacksAttachedID.Store(true)
 	}

@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 
+	"github.com/gaissmai/bart"
+
 	"nsfr/internal/processor/policy"
 	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/decision"
@@ -63,9 +65,12 @@ type importRules struct {
 	lacksAttachedID *atomic.Bool
 	// portsByPeer resolves third-party next hops (RFC 4271 section 5.1.3, RFC 7947 section 2.2.1).
 	portsByPeer map[netip.Addr]route.PortID
-	// igp is nil unless isLoopback is set.
-	isLoopback bool
-	igp        *igpTable
+	// The fields from igp on are zero unless isLoopback is set.
+	isLoopback      bool
+	igp             *igpTable
+	basePorts       *bart.Table[route.PortID]
+	table           *table
+	ownLinksVersion int
 }
 
 func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *importRules {
@@ -87,6 +92,7 @@ func newImportRules(t *table, config *NeighborConfig, codec setcodec.Codec) *imp
 	rules.recordsDigest, rules.lacksAttachedID = rules.policy.GetRecordsDigest(), new(atomic.Bool)
 	if config.IsLoopback {
 		rules.isLoopback, rules.igp = true, topology.igp
+		rules.basePorts, rules.table, rules.ownLinksVersion = topology.basePorts, t, t.ownLinks.version
 	}
 	rules.enforcesFirstAS = config.EnforceFirstAS && !rules.isInternal()
 	rules.enforcesLink = config.EnforceLinkNextHop && !rules.isInternal()
@@ -141,7 +147,10 @@ func (r *importRules) getClassKey() rulesKey {
 // classifiesLike reports whether the rules give each path the same class. Other ports
 // matter only if a path has a third-party next hop.
 func (r *importRules) classifiesLike(other *importRules, hasThirdPartyNextHop bool) bool {
-	return r.getClassKey() == other.getClassKey() && (!hasThirdPartyNextHop || maps.Equal(r.portsByPeer, other.portsByPeer)) &&
+	hasSamePorts := func() bool {
+		return r.ownLinksVersion == other.ownLinksVersion && maps.Equal(r.portsByPeer, other.portsByPeer)
+	}
+	return r.getClassKey() == other.getClassKey() && (!hasThirdPartyNextHop || hasSamePorts()) &&
 		r.igp.resolvesLike(other.igp, hasThirdPartyNextHop) && !other.lacksAttachedID.Load()
 }
 
@@ -155,11 +164,13 @@ func (r *importRules) findPort(nextHop []byte) (port route.PortID, isThirdParty 
 	if isHostRoute {
 		return recursive, false
 	}
-	port = cmp.Or(r.portsByPeer[address], recursive)
-	if port != route.NoPort {
+	if r.isLoopback {
+		return r.findLoopbackPort(address, recursive), true
+	}
+	if port = r.portsByPeer[address]; port != route.NoPort {
 		return port, true
 	}
-	return r.findAttachedHost(address), true
+	return r.findAttachedHost(r.basePort, r.subnets, address), true
 }
 
 // isInSubnet reports whether the next hop belongs to a subnet of the neighbor's port.

@@ -375,3 +375,28 @@ func TestNextHopThatDoesNotAnswerIsUnusable(t *testing.T) {
 		}
 	})
 }
+
+func TestLoopbackNextHopUsesTheOwnLinkWhileThatIsUp(t *testing.T) {
+	for _, host := range []int{3, 20} { // The first has a port.
+		synctest.Test(t, func(t *testing.T) {
+			e, prefix, config := newExchange(t, newDefiningFIB(), 1, Options{}), makePrefix(route.IPv4, 0), makeNeighborConfig(9)
+			config.AS, config.Port, config.IsLoopback = localAS, route.NoPort, true
+			stream := e.AddNeighbor(config).Open(SessionParameters{RouterID: config.Address, Families: bothFamilies, FourByteAS: true})
+			updates := appendExchangeUpdates(nil, getExchangeAddress(host), testPath{asPath: []uint32{20}}, prefix)
+			assertEqual(t, "error of the import", stream.Import(updates), nil)
+			subnet := Port{ID: route.FirstRecursiveNextHop, Prefix: netip.MustParsePrefix("10.0.0.0/16"), Up: true}
+			for range 2 {
+				time.Sleep(3 * nexthopid.CollectionInterval)
+				e.assertEntry("while the link is up", prefix, fmt.Sprint(host, " -"))
+				for _, isUp := range []bool{false, true} {
+					for index := range e.ports {
+						e.ports[index].Up = isUp
+					}
+					e.SetPorts(append(slices.Clone(e.ports), subnet))
+					waitUntilIdle()
+					assertEqual(t, "the path uses the IGP", e.fib.getEntries()[prefix].Port == subnet.ID, !isUp)
+				}
+			}
+		})
+	}
+}

@@ -54,7 +54,7 @@ func (r *RIB) freeUnusedNextHops() {
 // addUsedNextHops also returns the prefixes with flagLacksSet. It needs the selection lock.
 func (t *table) addUsedNextHops(used *bitset.Set) (waitingIDs []uint32) {
 	for neighbor := range t.rib.topology.Load().iterateNeighbors {
-		if in := neighbor.received[t.family]; in.rules.basePort != route.NoPort {
+		if in := neighbor.received[t.family]; in.rules.basePort != route.NoPort || in.rules.isLoopback {
 			in.writerMutex.Lock() // An importer holds it from intern until the ID is listed.
 			used.AddSet(&in.ports.all)
 			in.writerMutex.Unlock()

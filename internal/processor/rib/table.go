@@ -41,6 +41,7 @@ type table struct {
 	dirty    paged.Array[atomic.Uint64]
 	hasDirty atomic.Bool
 	urgent   fairqueue.Queue
+	ownLinks ownLinks
 	// isCompactionScheduled is set by scheduleCompaction until it sets isCompactionDue.
 	isCompactionScheduled, isCompactionDue atomic.Bool
 	// isRestarting is set while the table is in recovery mode or has unresolved entries.

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/gaissmai/bart"
+
 	"nsfr/internal/processor/rib/hotloop"
 	"nsfr/internal/processor/rib/nexthopid"
 	"nsfr/internal/wire/route"
@@ -19,6 +21,8 @@ type topology struct {
 	// portsByPeer finds a port by a peer address that is not link-local.
 	portsByPeer map[netip.Addr]route.PortID
 	igp         *igpTable
+	// basePorts finds a base port by its subnets. It is nil before the first ports.
+	basePorts *bart.Table[route.PortID]
 	// failedHosts holds each element of a Port.FailedHosts with its base port.
 	failedHosts map[linkHost]bool
 	// nextHops is the same table in every snapshot.
@@ -88,8 +92,13 @@ func (t *topology) iterateNeighbors(yield func(*Neighbor) bool) {
 func (t *topology) setPorts(portsByID []Port) {
 	t.ports, t.portsByPeer = portsByID, make(map[netip.Addr]route.PortID)
 	t.portNames, t.igp = slices.Clone(t.portNames), t.igp.withPorts(portsByID)
-	t.failedHosts = nil
+	t.failedHosts, t.basePorts = nil, new(bart.Table[route.PortID])
 	for _, port := range slices.Backward(portsByID) {
+		for _, subnet := range port.Subnets {
+			if subnet.IsValid() && port.ID == port.BasePort {
+				t.basePorts.Insert(subnet.Masked(), port.ID)
+			}
+		}
 		for address := range port.FailedHosts.All {
 			if t.failedHosts == nil {
 				t.failedHosts = map[linkHost]bool{}
@@ -198,7 +207,10 @@ func (tx *Transaction) SetPorts(ports []Port) {
 	if slices.Equal(previous.ports, current.ports) {
 		return
 	}
-	tx.changesRules = tx.changesRules || !slices.EqualFunc(previous.ports, current.ports, Port.hasSameConfig)
+	hasNewConfig := !slices.EqualFunc(previous.ports, current.ports, Port.hasSameConfig)
+	for _, table := range r.tables {
+		tx.changesRules = table.updateOwnLinks(previous, current, hasNewConfig) || tx.changesRules
+	}
 	if current.igp != previous.igp {
 		_ = tx.SetLocalRoutes(current.localRoutes) // The limits on import leave IDs for them (getReferenceLimit).
 	}
