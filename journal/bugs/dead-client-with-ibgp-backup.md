@@ -17,3 +17,5 @@ that prefers this exit, each packet would loop until its TTL ends, for as long a
 A card's new process reports no failure until it has read the kernel's entries, so such a route can return briefly.
 
 **Tests.** `TestNextHopThatDoesNotAnswerIsUnusable`. Backbone: `TestFailedExchangeMemberIsReplacedByAnIBGPBackup`, which now also checks the client's return.
+`TestTakeoversWhileRouteServersChangeTheirNextHops` and `TestDailyJobsWorkAsPrintedAndSurviveTakeovers` failed with the fix, because their
+next hops did not exist. Their networks now have those hosts, and their steps and assertions are unchanged.

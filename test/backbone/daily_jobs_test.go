@@ -46,13 +46,15 @@ protocol bgp customer { local as 64503; local role provider; require roles; conn
   neighbor 10.3.0.1 as 64499; ipv4 { import all; export none; }; }
 `
 	victimAddress, bystanderAddress, filteredAddress = "198.18.1.1", "198.18.1.2", "198.18.6.1"
+	// applianceAddress is the next hop that the manual's policy sets. It must answer ARP.
+	applianceAddress = "10.1.0.20"
 )
 
 // TestDailyJobsWorkAsPrintedAndSurviveTakeovers is not parallel, because its 25 processes would starve the other tests.
 func TestDailyJobsWorkAsPrintedAndSurviveTakeovers(t *testing.T) {
 	b := startManagedBackbone(t, "../../docs/daily-jobs.md")
 	b.Run("cp", "-r", "../../examples/irr", b.Directory)
-	b.hosts[1].AddAddresses("lan", victimAddress, bystanderAddress)
+	b.hosts[1].AddAddresses("lan", victimAddress, bystanderAddress, applianceAddress)
 	b.hosts[1].StartBIRD(fmt.Sprintf(dailyCustomerConfig, strings.Repeat("bgp_path.prepend(64510); ", 19)))
 	b.hosts[3].StartBIRD(dailyProviderConfig)
 	cache := &rpkiCache{Namespace: b.Namespace, host: "10.200.0.5", port: 3323, protocolVersion: 1}

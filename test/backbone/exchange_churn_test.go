@@ -75,6 +75,13 @@ func TestTakeoversWhileRouteServersChangeTheirNextHops(t *testing.T) {
 		servers[server].StartBIRD(getChurnConfig(0, server))
 		config += fmt.Sprintf("  - {address: 198.51.100.%d, as: 64600, enforce_first_as: false, import: accept, export: reject}\n", server)
 	}
+	// A path needs a next hop that answers ARP.
+	clients := testbed.NewNamespace(t, "clients")
+	attachToExchange(clients, bridge, 99)
+	clients.RunIP("link set lo up")
+	for _, subnet := range []string{"198.51.100.96/27", "198.51.100.128/27"} {
+		clients.RunIP("route add local " + subnet + " dev lo")
+	}
 	router := testbed.StartRouter(n, config+"bgp: {maximum_paths: 2}\n")
 	waitForChurnRound(router, 0)
 	announceRound := func(round, server int) {
