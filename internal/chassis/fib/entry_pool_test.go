@@ -9,8 +9,9 @@ import (
 func TestTableHoldsADistinctWideEntryForEachRoute(t *testing.T) {
 	const routeCount, nextHopCount = 1<<sourceShift + 1000, 1500
 	getChange := func(index uint32) route.Change {
-		port, backup := route.PortID(index/nextHopCount), route.PortID(index%nextHopCount)
-		entry := route.Entry{Source: route.FirstNeighborSource, Port: route.FirstDynamicNextHop + port, Backup: route.FirstDynamicNextHop + backup}
+		port := route.FirstDynamicNextHop + route.PortID(index/nextHopCount)
+		backup := route.FirstDynamicNextHop + route.PortID(index%nextHopCount)
+		entry := route.Entry{Source: route.FirstNeighborSource, Port: port, Backup: backup}
 		return route.Change{Prefix: route.PrefixFromIPv4(1<<24+index<<8, 24), Entry: entry}
 	}
 	var routes Changes

@@ -163,7 +163,9 @@ func (m *Manager) updateNeighbors() error {
 		return fmt.Errorf("list neighbor entries: %w", err)
 	}
 	neighbors, probes, now := Neighbors{}, maps.Clone(m.nextHops), monotonic.Now()
-	maps.DeleteFunc(m.failures, func(host Host, unreachableUntil monotonic.Time) bool { return now >= unreachableUntil && !m.nextHops[host] })
+	maps.DeleteFunc(m.failures, func(host Host, unreachableUntil monotonic.Time) bool {
+		return now >= unreachableUntil && !m.nextHops[host]
+	})
 	for index := range entries {
 		entry := &entries[index]
 		host, mac, isRelevant := m.decodeEntry(entry)

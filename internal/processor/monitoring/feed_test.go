@@ -39,7 +39,9 @@ func TestPeerStartsAgainWhenTheTableNeedsItsUnreportedWithdrawals(t *testing.T) 
 	}
 	r.routes.Flush(route.IPv4)
 	announceRange(leakedCount, tableCount)
-	testutil.WaitUntil(t, "the release of the withdrawn prefixes", func() bool { return r.tables.GetCounters(route.IPv4).Prefixes == tableCount })
+	testutil.WaitUntil(t, "the release of the withdrawn prefixes", func() bool {
+		return r.tables.GetCounters(route.IPv4).Prefixes == tableCount
+	})
 
 	messages, progress := f.appendTurn(nil, time.Now())
 	if len(messages) > 0 || progress.pendingCount == 0 || !slices.Contains(progress.revokedPeers, testPeer.Address) {

@@ -132,7 +132,8 @@ func TestLSPIgnoresOnlyItsInvalidTLVs(t *testing.T) {
 	}}
 	for name, tlv := range invalid {
 		data := buildLSP("", bytes.Join([][]byte{before, tlv, after}, nil)...)
-		if pdu, err := Decode(data, ""); err != nil || !reflect.DeepEqual(pdu.(*LSP).Content, expected) || !bytes.Equal(pdu.(*LSP).Data, data) {
+		pdu, err := Decode(data, "")
+		if err != nil || !reflect.DeepEqual(pdu.(*LSP).Content, expected) || !bytes.Equal(pdu.(*LSP).Data, data) {
 			t.Errorf("%s: decoded %+v, %v, expected %+v and the same bytes", name, pdu, err, expected)
 		}
 	}

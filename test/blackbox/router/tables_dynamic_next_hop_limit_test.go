@@ -13,11 +13,11 @@ import (
 
 // startRouteServers returns two route servers with established sessions.
 func (r *router) startRouteServers() (first, second *speaker) {
-	exchange := r.addLargeExchange()
+	exchange, probePrefixes := r.addLargeExchange(), []netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")}
 	first, second = exchange.addRouteServer(0), exchange.addRouteServer(1)
 	for _, s := range []*speaker{first, second} {
 		s.sendRoutes = func() {
-			s.sendGroups([]netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")}, 1, func(int) wire.AttributeSet { return buildClientAttributes(0) })
+			s.sendGroups(probePrefixes, 1, func(int) wire.AttributeSet { return buildClientAttributes(0) })
 		}
 	}
 	r.startRouter()
@@ -52,7 +52,8 @@ func TestMultipathSetsAreReassigned(t *testing.T) {
 	announceRange := func(start, end int) {
 		for _, s := range []*speaker{first, second} {
 			s.sendGroups(prefixes[start:end], 1, func(offset int) wire.AttributeSet {
-				attributes := buildClientAttributes(map[*speaker]int{first: (start + offset) % clientCount, second: 1000 + (start+offset)/clientCount}[s])
+				index := start + offset
+				attributes := buildClientAttributes(map[*speaker]int{first: index % clientCount, second: 1000 + index/clientCount}[s])
 				attributes[wire.AttributeASPath] = buildClientAttributes(0)[wire.AttributeASPath]
 				return attributes
 			})
