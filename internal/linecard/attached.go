@@ -47,3 +47,11 @@ func (c *card) applyAttachedHosts(settings *cardlink.Settings) {
 	c.interfaces.SetInterfaces(own, others)
 	c.plane.SetAttachedHosts(hosts)
 }
+
+// listFailedHosts returns none unless p is a base port.
+func (c *card) listFailedHosts(p *port) route.AddressList {
+	if p.Name != p.Ethernet.Interface {
+		return ""
+	}
+	return route.NewAddressList(c.interfaces.GetFailedNextHops(c.applied.devices.Devices[p.Ethernet.Device].Index))
+}

@@ -209,9 +209,7 @@ func (c *card) updatePortStates(now monotonic.Time) (next monotonic.Time) {
 	for index, port := range c.ports {
 		next = monotonic.GetEarlierDeadline(next, port.updatePaths(c.availability.isInService(), sessions, now))
 		states[index] = port.getState()
-		if port.Name == port.Ethernet.Interface {
-			states[index].FailedHosts = c.interfaces.GetFailedNextHops(c.applied.devices.Devices[port.Ethernet.Device].Index)
-		}
+		states[index].FailedHosts = c.listFailedHosts(port)
 		c.plane.SetPortDown(port.ID, port.getDownFamilies())
 	}
 	next = monotonic.GetEarlierDeadline(next, c.updateCircuits(states))

@@ -24,7 +24,6 @@ import (
 	"nsfr/internal/platform/monotonic"
 	"nsfr/internal/platform/packetsocket"
 	"nsfr/internal/platform/wait"
-	"nsfr/internal/wire/route"
 )
 
 const (
@@ -88,7 +87,7 @@ type Manager struct {
 	isUpdateDue wait.Signal
 	reporter    linkReporter
 	// failedNextHops holds the results of GetFailedNextHops, by device index.
-	failedNextHops atomic.Pointer[map[int]route.AddressList]
+	failedNextHops atomic.Pointer[map[int][]netip.Addr]
 
 	// The fields below belong to Run.
 	applied     *settings

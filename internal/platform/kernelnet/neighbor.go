@@ -18,7 +18,6 @@ import (
 	"nsfr/internal/platform/linkstate"
 	"nsfr/internal/platform/monotonic"
 	"nsfr/internal/platform/packetsocket"
-	"nsfr/internal/wire/route"
 )
 
 const (
@@ -201,25 +200,26 @@ func (m *Manager) updateNeighbors() error {
 }
 
 // GetFailedNextHops returns those of Interface.NextHops that have left the kernel's probes unanswered, and have not answered
-// since. It is safe for concurrent use.
-func (m *Manager) GetFailedNextHops(deviceIndex int) route.AddressList {
+// since. The result is sorted and immutable. It is safe for concurrent use.
+func (m *Manager) GetFailedNextHops(deviceIndex int) []netip.Addr {
 	if failed := m.failedNextHops.Load(); failed != nil {
 		return (*failed)[deviceIndex]
 	}
-	return ""
+	return nil
 }
 
 func (m *Manager) publishFailedNextHops() {
-	addresses, failed := map[int][]netip.Addr{}, map[int]route.AddressList{}
+	failed := map[int][]netip.Addr{}
 	for host := range m.failures {
 		if m.nextHops[host] {
-			addresses[host.DeviceIndex] = append(addresses[host.DeviceIndex], host.Address)
+			failed[host.DeviceIndex] = append(failed[host.DeviceIndex], host.Address)
 		}
 	}
-	for deviceIndex := range addresses {
-		failed[deviceIndex] = route.NewAddressList(addresses[deviceIndex])
+	for _, addresses := range failed {
+		slices.SortFunc(addresses, netip.Addr.Compare)
 	}
-	if previous := m.failedNextHops.Swap(&failed); m.options.OnFailures != nil && (previous == nil || !maps.Equal(*previous, failed)) {
+	previous := m.failedNextHops.Swap(&failed)
+	if m.options.OnFailures != nil && (previous == nil || !maps.EqualFunc(*previous, failed, slices.Equal)) {
 		m.options.OnFailures()
 	}
 }

@@ -2,20 +2,18 @@ package route
 
 import (
 	"net/netip"
-	"slices"
 	"strings"
 )
 
-// AddressList is a set of addresses as sorted text, so that a struct with one stays comparable.
+// AddressList is a set of addresses as text, so that a struct with one stays comparable.
 type AddressList string
 
-// NewAddressList returns the list of addresses, which are distinct.
+// NewAddressList returns the list of addresses, which are sorted and distinct.
 func NewAddressList(addresses []netip.Addr) AddressList {
 	texts := make([]string, len(addresses))
 	for index, address := range addresses {
 		texts[index] = address.String()
 	}
-	slices.Sort(texts)
 	return AddressList(strings.Join(texts, " "))
 }
 
