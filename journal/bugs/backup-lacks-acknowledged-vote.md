@@ -9,7 +9,7 @@
 **Fix.** An acknowledgment, also that of a retry, waits for the votes of both processors. The automatic rollback does not wait for it.
 Restoring the backup's latest snapshot instead was rejected, because that may belong to a refused commit.
 
-**Limit.** A processor that dies or whose disk fails between its two writes is not awaited, since the commit is in effect by then. Its directory keeps the previous vote until it runs again, and the other processor's has the new one.
+**Limit.** A processor that dies or whose disk fails between its two writes is not awaited, since the commit is in effect by then. Its directory keeps the previous vote until it runs again, and the other processor's has the new one. That limit [was a bug too](acknowledged-without-standby-vote.md).
 
 **Cost.** A commit waits for up to one more fsync, and for 3 s if a processor's disk begins to hang at that moment. That was not measured.
 

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"nsfr/internal/chassis/configstore"
@@ -48,6 +49,8 @@ type configState struct {
 	initial   SnapshotID
 	committed Version
 	proposal  Proposal
+	// storedRevisions holds, for each processor, the latest committed revision that its snapshot and vote files are known to include.
+	storedRevisions [fabric.ProcessorCount]uint64
 
 	fetching    bool
 	failedFetch SnapshotID
@@ -114,17 +117,23 @@ func (m *Machine) IsOtherProcessorCurrent(round Round) bool {
 	return !other.reachable || other.hasAnswered(round)
 }
 
-// IsStoredByProcessors reports whether the vote file of each processor names revision or a later one.
-// It disregards a processor that is unreachable or cannot write.
-func (m *Machine) IsStoredByProcessors(revision uint64) bool {
-	for _, member := range []fabric.Member{m.self, 1 - m.self} {
-		state, isReachable := m.GetMemberState(member)
-		canWrite := isReachable && state.Role != RoleLearning && hasWorkingDisk(state) && !state.OutOfDescriptors
-		if canWrite && (!state.VersionDurable || state.Version.Snapshot.Revision < revision) {
-			return false
+// CheckProcessorVotes reports whether both processors have fsynced a vote and a snapshot that include the committed
+// revision. Only then may it be acknowledged. The error names a processor that has not, and cannot at present.
+func (m *Machine) CheckProcessorVotes(revision uint64) (isStored bool, err error) {
+	isStored = true
+	for member := range processors.All() {
+		if m.config.storedRevisions[member] >= revision {
+			continue
+		}
+		isStored = false
+		switch state, isReachable := m.GetMemberState(member); {
+		case !isReachable:
+			return false, fmt.Errorf("%s is unreachable", member)
+		case !hasWorkingDisk(state) || state.OutOfDescriptors:
+			return false, fmt.Errorf("%s cannot write to its disk", member)
 		}
 	}
-	return true
+	return isStored, nil
 }
 
 // Propose starts to commit id, a stored successor of the committed snapshot. It
@@ -195,6 +204,20 @@ func (m *Machine) advanceCommit() {
 	if m.config.proposal.Phase == PhasePublished &&
 		m.hasMajority(firstRound, func(state State) bool { return state.Record == m.record && state.VersionDurable }) {
 		m.config.proposal.Phase, m.config.committed = PhaseCommitted, m.record.Version
+	}
+	m.updateStoredRevisions()
+}
+
+// updateStoredRevisions compares versions, because an earlier epoch may have published another snapshot with the same revision.
+func (m *Machine) updateStoredRevisions() {
+	committed := m.config.committed
+	for member := range processors.All() {
+		if m.config.storedRevisions[member] >= committed.Snapshot.Revision {
+			continue
+		}
+		if state, _ := m.GetMemberState(member); state.VersionDurable && state.HoldsConfig && state.Version.Compare(committed) >= 0 {
+			m.config.storedRevisions[member] = committed.Snapshot.Revision
+		}
 	}
 }
 

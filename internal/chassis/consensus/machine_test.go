@@ -149,3 +149,32 @@ func TestUnreadInputPreventsATimeout(t *testing.T) {
 		t.Errorf("timed out the members %b, expected %b", closed, expected)
 	}
 }
+
+func TestAcknowledgmentNeedsTheVoteOfTheOtherProcessor(t *testing.T) {
+	committed := Version{Epoch: fabric.Epoch{Counter: 3}, Snapshot: SnapshotID{Revision: 5}}
+	superseded := Version{Epoch: fabric.Epoch{Counter: 2, Slot: 1}, Snapshot: SnapshotID{Revision: 5, Hash: [32]byte{1}}}
+	for name, test := range map[string]struct {
+		other                    State
+		expectsStored, isFailure bool
+	}{
+		"stored":              {State{Record: Record{Version: committed}, VersionDurable: true, HoldsConfig: true}, true, false},
+		"not fsynced":         {State{Record: Record{Version: committed}, HoldsConfig: true}, false, false},
+		"without a snapshot":  {State{Record: Record{Version: committed}, VersionDurable: true}, false, false},
+		"superseded proposal": {State{Record: Record{Version: superseded}, VersionDurable: true, HoldsConfig: true}, false, false},
+		"stalled disk":        {State{Record: Record{Version: committed}, Health: Health{DiskStalled: true}}, false, true},
+	} {
+		machine := New(0, 10, 1, Record{Epoch: committed.Epoch, Version: committed})
+		machine.config.committed = committed
+		machine.SetSnapshots([]SnapshotID{committed.Snapshot})
+		machine.Connect(1)
+		machine.Receive(1, &Message{State: test.other})
+		machine.Advance(0)
+		if isStored, err := machine.CheckProcessorVotes(5); isStored != test.expectsStored || (err != nil) != test.isFailure {
+			t.Errorf("%s: CheckProcessorVotes returns %t and %v", name, isStored, err)
+		}
+		machine.Disconnect(1)
+		if isStored, err := machine.CheckProcessorVotes(5); isStored != test.expectsStored || (err == nil) != isStored {
+			t.Errorf("%s: CheckProcessorVotes returns %t and %v after the loss of the other processor", name, isStored, err)
+		}
+	}
+}

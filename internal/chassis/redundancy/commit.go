@@ -129,11 +129,16 @@ func (n *Node) FindAttempt(ctx context.Context, request configstore.Request) (ea
 	return earlier, true, nil
 }
 
-// waitForProcessorVotes precedes an acknowledgment. A majority need not include the
-// processors, and a backup of either one restores the revision that its vote names.
+// waitForProcessorVotes precedes every acknowledgment. A majority need not include the processors, but a backup
+// of either one restores the revision that its vote names, and either one may be the only intact machine.
 func (n *Node) waitForProcessorVotes(ctx context.Context, revision uint64) error {
-	if err := n.waitUntil(ctx, func() bool { return n.machine.IsStoredByProcessors(revision) }); err != nil {
-		return fmt.Errorf("%w: a processor has not stored the version of revision %d: %w", ErrOutcomeUnknown, revision, err)
+	var voteError error
+	err := n.waitUntil(ctx, func() (isStored bool) {
+		isStored, voteError = n.machine.CheckProcessorVotes(revision)
+		return isStored || voteError != nil
+	})
+	if err = cmp.Or(err, voteError); err != nil {
+		return fmt.Errorf("%w: revision %d is in effect, but both processors must store it: %w", ErrOutcomeUnknown, revision, err)
 	}
 	return nil
 }
@@ -149,8 +154,8 @@ func (n *Node) waitForProcessorVotes(ctx context.Context, revision uint64) error
 //	   majority reports working disks.                                           commit-after-standby
 //	4. The version is published, and a majority        ErrOutcomeUnknown         commit-after-publish, vote-before-store,
 //	   fsyncs it.                                                                vote-after-store
-//	5. OnConfig runs, and each processor that has      ErrOutcomeUnknown         commit-before-acknowledge
-//	   not failed fsyncs the version.
+//	5. OnConfig runs, and both processors fsync        ErrOutcomeUnknown         commit-before-acknowledge
+//	   the version.
 func (n *Node) Commit(ctx context.Context, request configstore.Request) (configstore.Result, error) {
 	var result configstore.Result
 	err := n.runExclusive(ctx, func(point readPoint) (err error) {
