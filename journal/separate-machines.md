@@ -29,7 +29,7 @@ message from those processes.
 An old disk needs nothing new. An old processor lacks the snapshot that the cards name, and cannot be elected. Old cards
 learn the version from either intact processor, since a commit is acknowledged after both have stored it.
 
-One case remains. If the standby fails within the last step of a commit, that commit is acknowledged on two machines
+One case remained, until [an acknowledgment needed both votes](bugs/acknowledged-without-standby-vote.md). If the standby fails within the last step of a commit, that commit is acknowledged on two machines
 only. If the cards then return with an old disk while the other processor is absent, no running machine knows it.
 That takes three failures, and the cards cannot tell that their disk is old.
 
@@ -40,6 +40,7 @@ when seven disks lack its epoch. My first plan was to run that rule on the repor
 eight such disks, so one restored machine would set aside both intact processors. The rule for machines is narrower. A
 processor's vote is set aside only if both other machines hold one snapshot from which it does not descend. The cards'
 votes are never set aside for the processors, since two old processors would then discard acknowledged commits.
+That rule was too narrow, and [one decision for both layouts](bugs/abandoned-disk-on-three-machines.md) has replaced it.
 
 ## Credentials
 

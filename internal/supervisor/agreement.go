@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
@@ -25,8 +24,26 @@ type machineReport struct {
 	IsRunning bool                 `json:"is_running"`
 	// Record is the highest among its votes of that history.
 	Record consensus.Record `json:"record"`
-	// Latest is the last entry in the snapshot of Record, if a processor holds that.
-	Latest configstore.Entry `json:"latest"`
+	// Votes has its disks, except for those in Unread, which have not responded.
+	Votes  diskAnswers      `json:"votes"`
+	Unread fabric.MemberSet `json:"unread"`
+}
+
+// getAnswers returns the votes of history id on machine, which has sent r. It returns none if r is nil.
+func (r *machineReport) getAnswers(machine fabric.Machine, id redundancy.HistoryID) diskAnswers {
+	if r == nil {
+		return nil
+	}
+	answers := diskAnswers{}
+	for _, member := range listLocalMembers(r.Chassis, machine) {
+		switch {
+		case r.HistoryID != id:
+			answers[member] = redundancy.StoredVote{}
+		case !r.Unread.Contains(member):
+			answers[member] = r.Votes[member]
+		}
+	}
+	return answers
 }
 
 // machineReports has nil for a machine that does not answer.
@@ -68,24 +85,30 @@ func (reports machineReports) chooseHistory(self fabric.Machine) (historySelecti
 			return historySelection{}, fmt.Errorf("machine %s runs another config history: restart nsfr there", fabric.Machine(machine))
 		}
 	}
-	selection := historySelection{id: id, isNew: highest == consensus.Record{}}
-	// Empty cards are a majority that would learn only from each other, if the processors were slow to connect.
-	if reports[self].HistoryID != id {
-		selection.knownRecord = highest
-	}
-	return selection, nil
+	return historySelection{id: id, isNew: highest == consensus.Record{}, knownRecord: reports.mergeValidRecords(self, id)}, nil
 }
 
-// hasDiverged reports whether vote, that of the processor on self, would supersede the config on which both other
-// machines agree without descending from it. That happens after the router has continued from older copies of its disks.
-func (reports machineReports) hasDiverged(self fabric.Machine, vote redundancy.Vote, processDirectory string) bool {
-	cards, other := reports[fabric.CardMachine], reports[1-self]
-	for _, report := range []*machineReport{cards, other} {
-		if report == nil || report.HistoryID != vote.HistoryID || report.Record.Version.Compare(vote.Version) >= 0 {
-			return false
+// mergeValidRecords returns the highest record of history id on the other machines whose votes are all valid.
+// Old or empty cards are a majority that would learn only from each other, if the processors were slow to connect.
+func (reports machineReports) mergeValidRecords(self fabric.Machine, id redundancy.HistoryID) (highest consensus.Record) {
+	survey := newDiskSurvey(reports[self].Chassis)
+	for machine, report := range reports {
+		survey.addAnswers(report.getAnswers(fabric.Machine(machine), id))
+	}
+	isInvalid := func(member fabric.Member) bool { return survey.judgeVote(member, false) != verdictValid }
+	for machine := range fabric.MachineCount {
+		report, members := reports[machine], listLocalMembers(survey.chassis, machine)
+		if machine != self && report != nil && report.HistoryID == id && !slices.ContainsFunc(members, isInvalid) {
+			highest = highest.Merge(report.Record)
 		}
 	}
-	committed := cards.Record.Version.Snapshot
-	return other.Record.Version.Snapshot == committed &&
-		redundancy.IsForkedFromEntry(vote.Version.Snapshot, committed, other.Latest, processDirectory)
+	return highest
+}
+
+// findAwaitedMachine returns the absent machine, if the router boots without it. It has the last commit if both others are old.
+// A machine that runs has already waited for it.
+func (reports machineReports) findAwaitedMachine() (machine fabric.Machine, isAwaited bool) {
+	index := slices.Index(reports[:], nil)
+	isRunning := func(report *machineReport) bool { return report != nil && report.IsRunning }
+	return fabric.Machine(index), index >= 0 && !slices.ContainsFunc(reports[:], isRunning)
 }

@@ -55,6 +55,8 @@ type child struct {
 	ownVote *redundancy.Vote
 	// voteAtExit, unless nil, was on the disk when the previous process exited.
 	voteAtExit *redundancy.Vote
+	// divergedVote is the last one that a process had to ignore. A read-only disk keeps it.
+	divergedVote redundancy.Vote
 
 	// hadUnreadableDisk is set if the supervisor's start could not tell from the disk whether the process runs.
 	hadUnreadableDisk bool
@@ -165,7 +167,7 @@ func (c *child) runOnce(ctx, processContext context.Context) bool {
 			return false
 		}
 	}
-	history, err := c.joinHistory()
+	history, err := c.joinHistory(ctx)
 	var command *exec.Cmd
 	if err == nil {
 		defer c.history.removeProcess()

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -36,7 +37,7 @@ type historySelection struct {
 	isMigrating bool
 	// startupConfig is the text of its revision 1. selectHistory does not set it.
 	startupConfig []byte
-	// knownRecord is the highest on the other machines, if this one has lost its own.
+	// knownRecord is the highest that the other machines have reported.
 	knownRecord consensus.Record
 }
 
@@ -168,13 +169,14 @@ func (h *sharedHistory) removeProcess() {
 
 // joinHistory calls addProcess for the process that c starts next. It must precede the
 // save of the startup files, which reveal a disk of another router.
-func (c *child) joinHistory() (redundancy.ConfigHistory, error) {
+func (c *child) joinHistory(ctx context.Context) (redundancy.ConfigHistory, error) {
 	directory := inspectProcessDirectory(c.member, c.directory)
 	selection, err := c.history.addProcess(func(current historySelection) (historySelection, error) {
 		if c.getConfigHistory(current, directory).Includes(directory.vote) {
+			current.knownRecord = consensus.Record{} // The other machines may have returned to older copies since.
 			return current, nil
 		}
-		return c.reselectHistory(current)
+		return c.reselectHistory(ctx, current)
 	})
 	if err != nil {
 		return redundancy.ConfigHistory{}, err
@@ -183,8 +185,13 @@ func (c *child) joinHistory() (redundancy.ConfigHistory, error) {
 		c.files.StartupConfig = selection.startupConfig
 	}
 	history := c.getConfigHistory(selection, directory)
-	history.ExcludesStoredVote = !directory.vote.Version.Snapshot.IsZero() && history.Includes(directory.vote) && c.hasDiverged(directory.vote, selection)
-	return history, nil
+	if history.Includes(directory.vote) {
+		history.ExcludesStoredVote, err = c.hasDiverged(ctx, selection)
+	}
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		c.history.removeProcess()
+	}
+	return history, err
 }
 
 // waitForSimultaneousExits delays a restart while no disk has a vote. If all processes have died with
@@ -206,12 +213,12 @@ func (c *child) waitForSimultaneousExits(ctx context.Context) {
 
 // reselectHistory handles disks that were all wiped or replaced while the supervisor ran.
 // A new history begins with the config file as it is now, and no process starts while that is invalid.
-func (c *child) reselectHistory(current historySelection) (historySelection, error) {
+func (c *child) reselectHistory(ctx context.Context, current historySelection) (historySelection, error) {
 	options, files := c.options, c.files
 	var selection historySelection
 	var err error
 	if peers := c.history.peers; peers != nil {
-		if selection, err = peers.reselectHistory(files); err != nil {
+		if selection, err = peers.reselectHistory(ctx, files); err != nil {
 			return current, err
 		}
 	} else if selection, err = selectHistory(options, files, inspectProcessDirectories(options.StateDirectory), false); err != nil {

@@ -1,96 +1,180 @@
 package supervisor
 
 import (
-	"context"
-	"time"
+	"slices"
 
+	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
+	"nsfr/internal/config"
 )
 
-// voteComparison relates the disk of another process to a vote. It is zero for a
-// disk that has no readable vote of the same history.
-type voteComparison struct {
-	// lacksVersion is set if the disk has neither the vote's version nor a higher one.
-	lacksVersion            bool
-	lacksEpoch, hasSnapshot bool
-	version                 consensus.Version
-	// isForked is set if the vote's snapshot is known not to descend from that of version.
-	isForked bool
-}
-
-func (c *child) compareVote(vote redundancy.Vote, writeTime time.Time, selection historySelection, member fabric.Member) voteComparison {
-	getDirectory := func(member fabric.Member) string { return GetProcessDirectory(c.options.StateDirectory, member) }
-	directory := getDirectory(member)
-	other, err := redundancy.ReadVote(directory)
-	history := redundancy.ConfigHistory{ID: selection.id, IncludesUnnamedVote: selection.isMigrating}
-	if err != nil || other.IsZero() || !history.Includes(other) {
-		return voteComparison{}
-	}
-	snapshot := vote.Version.Snapshot
-	lacksVersion := other.Version != vote.Version && other.Version.Compare(vote.Version) <= 0
-	return voteComparison{
-		lacksVersion: lacksVersion,
-		version:      other.Version,
-		isForked:     lacksVersion && redundancy.IsForked(snapshot, other.Version.Snapshot, writeTime, getDirectory(fabric.ProcessorMember(0)), getDirectory(fabric.ProcessorMember(1))),
-		lacksEpoch:   other.Epoch.Compare(vote.Version.Epoch) < 0,
-		// Revision 1 is published without the standby. An equal vote may be from the same fork.
-		hasSnapshot: snapshot.Revision == 1 || lacksVersion && other.Version.Snapshot == snapshot || redundancy.HasSnapshot(directory, snapshot),
-	}
-}
-
-// hasDiverged reports whether vote has the history's ID and would supersede the other
-// disks' version, although their router never published it. That happens after a router
-// has continued from older copies of its disks, and among votes of format version 1.
+// The highest version wins an election, which is right only among the votes of one timeline. After a router has
+// continued from older copies of its disks, the abandoned ones have its history ID and may have higher versions.
+// This file decides whether a process may start with the vote on its disk, on one machine as on three. It does no I/O.
 //
-// A version is published only after a majority has stored its epoch, and both processors
-// its snapshot. An acknowledged one is on a disk of every boot quorum, despite the
-// tolerated bad disks, so excluding a vote that a boot quorum lacks loses none. A version
-// on a majority of the disks is committed, so every later one descends from it.
-func (c *child) hasDiverged(vote redundancy.Vote, selection historySelection) bool {
-	if peers := c.history.peers; peers != nil && c.member.IsProcessor() {
-		return (c.voteAtExit == nil || *c.voteAtExit != vote) && peers.hasDiverged(vote, c.directory)
+// The decision rests on three facts:
+//   - An acknowledged version is on both processors' disks and on a majority of all.
+//   - A version is published only after a majority has stored its epoch, and both processors its snapshot.
+//   - A version on a majority of the disks is committed, so every later one descends from it.
+
+// verdict is the result of diskSurvey.judgeVote.
+type verdict uint8
+
+const (
+	// verdictValid is final: no further answer can change it.
+	verdictValid verdict = iota
+	// verdictUnrefuted counts as valid if the remaining disks do not answer.
+	verdictUnrefuted
+	// verdictDisputed means that the vote could replace an acknowledged version, and only the remaining disks can tell.
+	verdictDisputed
+	// verdictDiverged means that the vote would supersede the router's version, although this timeline never acknowledged it.
+	verdictDiverged
+)
+
+// diskSurvey is what a supervisor has read so far from the disks of the whole router.
+type diskSurvey struct {
+	chassis config.Chassis
+	// votes has each disk that has answered. Its value is zero unless it has a vote of the router's history.
+	votes    map[fabric.Member]redundancy.StoredVote
+	lineages map[configstore.SnapshotID]redundancy.Lineage
+}
+
+func newDiskSurvey(chassis config.Chassis) diskSurvey {
+	return diskSurvey{chassis, map[fabric.Member]redundancy.StoredVote{}, map[configstore.SnapshotID]redundancy.Lineage{}}
+}
+
+func (s diskSurvey) addVote(member fabric.Member, stored redundancy.StoredVote) {
+	if s.votes[member] = stored; len(stored.Lineage) > 0 {
+		s.lineages[stored.Vote.Version.Snapshot] = stored.Lineage
 	}
-	memberCount := fabric.ProcessorCount + c.files.Chassis.CardCount
-	requiredCount := consensus.GetQuorums(memberCount).Boot
-	if c.voteAtExit != nil && *c.voteAtExit != vote {
-		requiredCount-- // This disk was replaced, so it is one of the tolerated ones.
+}
+
+func (s diskSurvey) getQuorums() consensus.Quorums {
+	return consensus.GetQuorums(fabric.ProcessorCount + s.chassis.CardCount)
+}
+
+// isMajority reports whether disks outvote the others. Of three machines one may be bad, however many disks it has.
+// Every candidate is a processor, so no election can then drop a version that both have stored.
+func (s diskSurvey) isMajority(disks fabric.MemberSet) bool {
+	isDiskMajority := disks.Len() >= s.getQuorums().Majority
+	if !s.chassis.HasMachines() {
+		return isDiskMajority
 	}
-	comparisons := make(chan voteComparison, memberCount)
-	ctx, cancel := context.WithTimeout(context.Background(), inspectionTimeout)
-	defer cancel()
-	writeTime := redundancy.GetVoteWriteTime(c.directory)
-	readRespondingDisks(ctx, c.options.StateDirectory, c.listOtherMembers(), func(member fabric.Member) {
-		comparisons <- c.compareVote(vote, writeTime, selection, member)
-	})
-	lacksEpochCount, lacksVersionCount, hasSnapshot := 0, 0, false
-	majority := consensus.GetQuorums(memberCount).Majority
-	diskCounts, isForked := map[consensus.Version]int{}, map[consensus.Version]bool{}
-	mayHaveDiverged := func(pendingCount int) bool {
-		for version, diskCount := range diskCounts {
-			if diskCount+pendingCount >= majority && (isForked[version] || pendingCount > 0) {
-				return true
-			}
+	return disks.Contains(0) && disks.Contains(1) || (disks.Contains(0) || disks.Contains(1)) && isDiskMajority
+}
+
+// holdsEveryAcknowledgedVersion reports whether one of disks does, despite the tolerated bad disks.
+// With isReplaced, another disk is known to be one of those.
+func (s diskSurvey) holdsEveryAcknowledgedVersion(disks fabric.MemberSet, isReplaced bool) bool {
+	switch {
+	case s.chassis.HasMachines() && (isReplaced || disks.Contains(0) && disks.Contains(1)):
+		return s.isMajority(disks)
+	case s.chassis.HasMachines():
+		return s.isMajority(disks) && disks.Len()-1 >= s.getQuorums().Learning // The cards must hold it without the processor.
+	case isReplaced:
+		return disks.Len() >= s.getQuorums().Boot-1
+	}
+	return disks.Len() >= s.getQuorums().Boot
+}
+
+// mayHoldAcknowledgedVersion reports whether a version can have been acknowledged that only disks hold now, if that of member is bad.
+func (s diskSurvey) mayHoldAcknowledgedVersion(disks fabric.MemberSet, member fabric.Member) bool {
+	quorums := s.getQuorums()
+	if !s.chassis.HasMachines() {
+		return disks.Len()+quorums.Boot-quorums.Learning >= quorums.Majority
+	}
+	for _, local := range listLocalMembers(s.chassis, member.GetMachine()) {
+		disks = disks.With(local)
+	}
+	return disks.Contains(0) && disks.Contains(1) && disks.Len() >= quorums.Majority
+}
+
+// voteComparison divides the disks by their relation to one vote.
+type voteComparison struct {
+	// pending have not answered. holding have its version or a higher one, and lackingVersion have neither.
+	pending, holding, lackingVersion, lackingEpoch fabric.MemberSet
+	// conflicting are those of lackingVersion whose snapshot is not an ancestor of the vote's, or that are in storedLater.
+	// Those have stored another snapshot after the vote was stored, so the router has continued without it.
+	conflicting, storedLater fabric.MemberSet
+	hasSnapshot              bool
+}
+
+func (s diskSurvey) compareVote(member fabric.Member) voteComparison {
+	own := s.votes[member]
+	version := own.Vote.Version
+	// Revision 1 is published without the standby.
+	result := voteComparison{holding: fabric.MemberSet(0).With(member), hasSnapshot: version.Snapshot.Revision == 1}
+	for other := range fabric.CardMember(s.chassis.CardCount) {
+		stored, hasAnswered := s.votes[other]
+		if !hasAnswered {
+			result.pending = result.pending.With(other)
 		}
-		return pendingCount >= majority || lacksEpochCount+pendingCount >= requiredCount || !hasSnapshot && lacksVersionCount+pendingCount >= requiredCount
-	}
-	// The loop ends as soon as the result is false, so a hung disk delays no ordinary start.
-	for pendingCount := memberCount - 1; pendingCount > 0 && mayHaveDiverged(pendingCount); pendingCount-- {
-		select {
-		case comparison := <-comparisons:
-			hasSnapshot = hasSnapshot || comparison.hasSnapshot
-			if comparison.lacksEpoch {
-				lacksEpochCount++
-			}
-			if comparison.lacksVersion {
-				lacksVersionCount++
-				diskCounts[comparison.version]++
-				isForked[comparison.version] = isForked[comparison.version] || comparison.isForked
-			}
-		case <-ctx.Done():
-			return mayHaveDiverged(0)
+		if other == member || stored.Vote.IsZero() {
+			continue
+		}
+		result.hasSnapshot = result.hasSnapshot || slices.Contains(stored.Snapshots, version.Snapshot)
+		if stored.Vote.Epoch.Compare(version.Epoch) < 0 {
+			result.lackingEpoch = result.lackingEpoch.With(other)
+		}
+		if stored.Vote.Version == version || stored.Vote.Version.Compare(version) > 0 {
+			result.holding = result.holding.With(other)
+			continue
+		}
+		result.lackingVersion = result.lackingVersion.With(other)
+		switch snapshot := stored.Vote.Version.Snapshot; {
+		case snapshot == version.Snapshot:
+			result.hasSnapshot = true
+		case own.WasStoredBefore(stored):
+			result.conflicting, result.storedLater = result.conflicting.With(other), result.storedLater.With(other)
+		case redundancy.IsForked(version.Snapshot, snapshot, s.lineages):
+			result.conflicting = result.conflicting.With(other)
 		}
 	}
-	return mayHaveDiverged(0)
+	return result
+}
+
+// isOutvoted reports whether a vote loses its conflict. Clocks decide only if all disks have answered and their counts cannot.
+func (s diskSurvey) isOutvoted(comparison voteComparison, member fabric.Member, isReplaced bool) bool {
+	bySnapshot := map[configstore.SnapshotID]fabric.MemberSet{}
+	for other := range comparison.conflicting.All() {
+		id := s.votes[other].Vote.Version.Snapshot
+		if bySnapshot[id] = bySnapshot[id].With(other); s.isMajority(bySnapshot[id]) {
+			return true
+		}
+	}
+	return s.holdsEveryAcknowledgedVersion(comparison.lackingVersion, isReplaced) ||
+		comparison.pending == 0 && s.mayHoldAcknowledgedVersion(comparison.storedLater, member)
+}
+
+// isUnpublished reports whether the disks lack what must precede the publication of a vote, if the disks of allies do too.
+// Without isReplaced, two machines that lack it may as well be old, and then the vote is the last copy of a commit.
+func (s diskSurvey) isUnpublished(comparison voteComparison, allies fabric.MemberSet, isReplaced bool) bool {
+	if s.chassis.HasMachines() && !isReplaced {
+		return false
+	}
+	return s.holdsEveryAcknowledgedVersion(comparison.lackingEpoch|allies, isReplaced) ||
+		!comparison.hasSnapshot && s.holdsEveryAcknowledgedVersion(comparison.lackingVersion|allies, isReplaced)
+}
+
+// judgeVote compares the vote of member with the other disks. isReplaced is set if its process has exited with another vote.
+func (s diskSurvey) judgeVote(member fabric.Member, isReplaced bool) verdict {
+	if s.votes[member].Vote.Version.Snapshot.IsZero() {
+		return verdictValid
+	}
+	comparison := s.compareVote(member)
+	mayReplaceCommit := func(disks fabric.MemberSet) bool {
+		return !s.isMajority(comparison.holding) && s.mayHoldAcknowledgedVersion(disks, member)
+	}
+	switch {
+	case s.isUnpublished(comparison, 0, isReplaced),
+		mayReplaceCommit(comparison.conflicting) && s.isOutvoted(comparison, member, isReplaced):
+		return verdictDiverged
+	case comparison.pending != 0 && mayReplaceCommit(comparison.conflicting|comparison.pending):
+		return verdictDisputed
+	case s.isUnpublished(comparison, comparison.pending, isReplaced):
+		return verdictUnrefuted
+	}
+	return verdictValid
 }

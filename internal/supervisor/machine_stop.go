@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/wait"
@@ -17,7 +18,7 @@ const (
 	serviceStop  fabric.Service   = "machine-stop"
 	frameStopped fabric.FrameType = 1
 	// remoteStopTimeout is how long the cards wait for that answer.
-	remoteStopTimeout = stopTimeout + comparisonTimeout
+	remoteStopTimeout = stopTimeout + time.Second
 )
 
 // errRouterStops is the cause with which serviceStop ends the context of a processor.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +21,8 @@ const (
 	frameReport   fabric.FrameType = 1
 	// reportTimeout outlasts a disk that hangs on the other machine.
 	reportTimeout, reportInterval = 2 * inspectionTimeout, 200 * time.Millisecond
-	// comparisonTimeout is how long the other machines can delay the start of a processor with an unknown disk.
-	comparisonTimeout = time.Second
+	// lateMachineTimeout is how long two booting machines wait at least for the third. They also await the end of the first request.
+	lateMachineTimeout = 2 * time.Second
 	// waitLogInterval repeats the reason for which a supervisor starts no process.
 	waitLogInterval = 10 * time.Second
 )
@@ -73,14 +72,8 @@ func (p *peers) inspectDirectories() []processDirectory {
 
 func (p *peers) readReport() *machineReport {
 	report := *p.own.Load()
-	for _, directory := range p.inspectDirectories() {
-		if directory.vote.HistoryID != report.HistoryID || report.HistoryID.IsZero() {
-			continue
-		}
-		report.Record = report.Record.Merge(directory.vote.Record)
-		if id := report.Record.Version.Snapshot; directory.member.IsProcessor() {
-			report.Latest = redundancy.ReadEntry(directory.path, id, id.Revision)
-		}
+	if !report.HistoryID.IsZero() {
+		p.readVotes(&report)
 	}
 	return &report
 }
@@ -153,8 +146,13 @@ func (p *peers) agreeOnHistory(ctx context.Context, local historySelection) (his
 	var reports machineReports
 	var failures [fabric.MachineCount]error
 	reports[p.self] = p.readReport()
-	for results, logTime := p.pollReports(ctx), time.Now().Add(time.Second); ; {
+	startTime := time.Now()
+	for results, logTime := p.pollReports(ctx), startTime.Add(time.Second); ; {
 		selection, err := reports.chooseHistory(p.self)
+		machine, isAwaited := reports.findAwaitedMachine()
+		if err == nil && isAwaited && (failures[machine] == nil || time.Since(startTime) < lateMachineTimeout) {
+			err = fmt.Errorf("machine %s may still answer", machine)
+		}
 		if err == nil {
 			p.setRunningHistory(selection.id)
 			return selection, nil
@@ -174,25 +172,12 @@ func (p *peers) agreeOnHistory(ctx context.Context, local historySelection) (his
 }
 
 // reselectHistory is agreeOnHistory after the local disks were wiped or replaced. The caller repeats a failed attempt.
-func (p *peers) reselectHistory(files StartupFiles) (historySelection, error) {
+func (p *peers) reselectHistory(ctx context.Context, files StartupFiles) (historySelection, error) {
 	local, err := selectHistory(p.options, files, p.inspectDirectories(), false)
 	if err != nil {
 		return local, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), comparisonTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	return p.agreeOnHistory(ctx, local)
-}
-
-// hasDiverged is machineReports.hasDiverged with the machines that answer in time.
-func (p *peers) hasDiverged(vote redundancy.Vote, processDirectory string) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), comparisonTimeout)
-	defer cancel()
-	var reports machineReports
-	var group sync.WaitGroup
-	for _, machine := range p.listOtherMachines() {
-		group.Go(func() { reports[machine], _ = p.fetchReport(ctx, machine) }) // No report is no evidence.
-	}
-	group.Wait()
-	return reports.hasDiverged(p.self, vote, processDirectory)
 }

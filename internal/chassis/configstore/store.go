@@ -1,6 +1,7 @@
 package configstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"nsfr/internal/platform/statefile"
 )
@@ -29,6 +31,8 @@ const (
 type Store struct {
 	directory string
 	logger    *slog.Logger
+	// committedID is nil until SetCommitted.
+	committedID atomic.Pointer[SnapshotID]
 
 	writeMutex sync.Mutex
 	verified   map[string]verification // By path. Guarded by writeMutex.
@@ -79,6 +83,17 @@ func Open(directory string, logger *slog.Logger) (*Store, error) {
 	}
 	store.verifyFiles()
 	return store, nil
+}
+
+// ListSnapshotFiles returns the IDs that the files in the directory of a Store name. It verifies none.
+func ListSnapshotFiles(directory string) (ids []SnapshotID) {
+	files, _ := os.ReadDir(directory) // An unreadable directory has no snapshot.
+	for _, file := range files {
+		if id, isSnapshot := parseSnapshotName(file.Name()); isSnapshot {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // ReadSnapshot reads snapshot id from the directory of a Store, which another process may have open.
@@ -178,9 +193,11 @@ func (s *Store) readText(hash Hash) ([]byte, error) {
 	return text, verifyHash(text, hash)
 }
 
-// Put stores snapshot durably. The revision before it is committed, or it would
-// have no successor, so Put removes the snapshots that are older than that. A restored
-// snapshot follows revision 1 directly, which therefore stays if that revision is absent.
+// SetCommitted names the snapshot that the router runs, which Put must keep. It waits for no write.
+func (s *Store) SetCommitted(id SnapshotID) { s.committedID.Store(&id) }
+
+// Put stores snapshot durably, and removes the snapshots before its predecessor. The committed one and
+// its rollback stay, since a restored snapshot can be many revisions ahead of them, and may yet be refused.
 func (s *Store) Put(snapshot Snapshot, source TextSource) (SnapshotID, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -190,9 +207,10 @@ func (s *Store) Put(snapshot Snapshot, source TextSource) (SnapshotID, error) {
 	}
 	id, err := s.add(snapshot)
 	if err == nil {
-		hasPredecessor := slices.ContainsFunc(slices.Collect(maps.Keys(s.snapshots)), func(other SnapshotID) bool { return other.Revision+1 == id.Revision })
+		committedID := *cmp.Or(s.committedID.Load(), &SnapshotID{})
+		rollbackID := s.snapshots[committedID].rollbackID
 		s.removeSnapshots(func(other SnapshotID) bool {
-			return other.Revision+1 < id.Revision && (other.Revision > 1 || hasPredecessor)
+			return other.Revision+1 < id.Revision && other != committedID && other != rollbackID
 		})
 	}
 	return id, err

@@ -133,3 +133,13 @@ func FuzzDecodeSnapshot(f *testing.F) {
 		}
 	})
 }
+
+func TestRestoredSnapshotKeepsTheCommittedOne(t *testing.T) {
+	backup, store := openStore(t, t.TempDir()), openStore(t, t.TempDir())
+	restored, _ := fillStore(t, backup, 9)
+	_, committedID := fillStore(t, store, 3)
+	store.SetCommitted(committedID)
+	if _, err := store.Put(restored, backup.getText); err != nil || !slices.Contains(store.List(), committedID) {
+		t.Errorf("the store holds %v with error %v, expected also %v", store.List(), err, committedID)
+	}
+}

@@ -8,11 +8,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"time"
 
-	"nsfr/internal/chassis/configstore"
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/platform/atomicfile"
 	"nsfr/internal/platform/statefile"
@@ -57,65 +54,19 @@ func MarkEmptyDisk(stateDirectory string, id HistoryID, logger *slog.Logger) {
 	}
 }
 
-// HasSnapshot reports whether the state directory of a process has the file of snapshot id.
-func HasSnapshot(stateDirectory string, id configstore.SnapshotID) bool {
-	_, err := os.Stat(filepath.Join(stateDirectory, DirectoryName, id.GetFileName()))
-	return err == nil
-}
-
-// GetVoteWriteTime returns the modification time of the vote in the state directory of a process, or the zero time.
-func GetVoteWriteTime(stateDirectory string) time.Time {
-	info, err := os.Stat(filepath.Join(stateDirectory, DirectoryName, voteFileName))
-	if err != nil {
-		return time.Time{}
-	}
-	return info.ModTime()
-}
-
-// IsForked reports whether snapshot id is known not to descend from snapshot ancestorID. It reads
-// each from the first of stateDirectories that has it. A restore can replace revision 1 with any history.
-// If none has id, it is forked if voteTime, at which a vote named it, precedes the commit of ancestorID.
-func IsForked(id, ancestorID configstore.SnapshotID, voteTime time.Time, stateDirectories ...string) bool {
-	if id == ancestorID || ancestorID.Revision <= 1 {
-		return false
-	}
-	if id.Revision <= ancestorID.Revision {
-		return true
-	}
-	findEntry := func(id configstore.SnapshotID) (configstore.Entry, bool) {
-		for _, directory := range stateDirectories {
-			if entry := ReadEntry(directory, id, ancestorID.Revision); entry.Revision != 0 {
-				return entry, true
-			}
-		}
-		return configstore.Entry{}, false
-	}
-	expected, isExpectedKnown := findEntry(ancestorID)
-	actual, isActualKnown := findEntry(id)
-	if !slices.ContainsFunc(stateDirectories, func(directory string) bool { return HasSnapshot(directory, id) }) {
-		const fileTimeResolution = 100 * time.Millisecond
-		return isExpectedKnown && !voteTime.IsZero() && expected.Time.Sub(voteTime) > fileTimeResolution
-	}
-	return isExpectedKnown && isActualKnown && !isSameCommit(expected, actual)
-}
-
 func getMarkerPath(directory string, id HistoryID) string {
 	return filepath.Join(directory, markerPrefix+id.String())
 }
 
-// getArchivePath returns the directory that keeps the state of vote after archiveState.
+// getArchivePath returns the directory that keeps the state of vote, which belongs to another history.
 func getArchivePath(directory string, vote Vote) string {
 	snapshot := vote.Version.Snapshot
 	return fmt.Sprintf("%s-%.8s-%d-%.8s", directory, vote.HistoryID, snapshot.Revision, snapshot.Hash)
 }
 
-// archiveState keeps a copy of directory, whose vote belongs to another history, and then
-// removes the files that would affect current. Snapshots and texts stay, because only
-// their hashes select them. It can be repeated after an interruption.
-func archiveState(directory string, current HistoryID, vote Vote, isBackup bool) error {
-	if err := linkFiles(directory, getArchivePath(directory, vote)); err != nil {
-		return err
-	}
+// removeForeignState removes the files of directory that came with a foreign vote and would affect current.
+// Snapshots and texts stay, because only their hashes select them. It can be repeated after an interruption.
+func removeForeignState(directory string, current HistoryID, isBackup bool) error {
 	files, err := os.ReadDir(directory)
 	for _, file := range files {
 		name, path := file.Name(), filepath.Join(directory, file.Name())

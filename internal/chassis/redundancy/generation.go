@@ -23,6 +23,9 @@ func listGenerationMarkers(directory string) (paths []string) {
 	return paths
 }
 
+// hasBackup reports whether a backup has been copied into directory since its processor last ran.
+func hasBackup(directory string) bool { return len(listGenerationMarkers(directory)) > 1 }
+
 // renewGenerationMarker leaves one marker with a new name, and never adds a second.
 func renewGenerationMarker(directory string) (err error) {
 	paths, newPath := listGenerationMarkers(directory), filepath.Join(directory, generationPrefix+rand.Text())

@@ -202,6 +202,7 @@ func (n *Node) deliverConfigs() {
 
 // updateTerm makes n.term follow the machine. It is called under the mutex only.
 func (n *Node) updateTerm() {
+	n.store.SetCommitted(n.machine.GetCommitted().Snapshot)
 	n.updateRollbackTime()
 	if n.term != nil {
 		n.term.proposal = n.machine.GetProposal()

@@ -17,7 +17,6 @@ import (
 	"nsfr/internal/chassis/consensus"
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/platform/atomicfile"
-	"nsfr/internal/platform/statefile"
 	"nsfr/internal/platform/wait"
 )
 
@@ -46,7 +45,7 @@ type foundConfig struct {
 }
 
 type restoreReply struct {
-	// Outcome is empty if there is nothing to report.
+	// Outcome is empty if there is nothing to report. It is final only without Error.
 	Outcome string `json:"outcome,omitempty"`
 	// Error, unless empty, means that the attempt must be repeated.
 	Error string `json:"error,omitempty"`
@@ -68,10 +67,6 @@ func (n *Node) findOtherConfig(directory string, record consensus.Record) (err e
 	if found.vote.IsZero() {
 		if found.vote, err = readVote(filepath.Join(directory, restoreFileName)); err != nil {
 			return err
-		}
-		if record.Version != (consensus.Version{}) && len(listGenerationMarkers(directory)) > 1 {
-			found.vote = Vote{n.voteFile.historyID, record}
-			err = statefile.Write(filepath.Join(directory, restoreFileName), encodeVoteSlot(found.vote))
 		}
 		found.IsBackup = !found.vote.IsZero()
 	}
@@ -95,6 +90,9 @@ func (n *Node) findOtherConfig(directory string, record consensus.Record) (err e
 		}
 	}
 	n.found, n.startSnapshot = found, record.Version.Snapshot
+	if found.IsBackup && found.vote.HistoryID == n.voteFile.historyID {
+		n.startSnapshot = cmp.Or(n.startSnapshot, found.Snapshot)
+	}
 	return nil
 }
 
@@ -105,7 +103,7 @@ func (n *Node) resolveFoundConfig() {
 	}
 	outcome, err := n.submitFoundConfig(&n.found)
 	for ; err != nil; outcome, err = n.submitFoundConfig(&n.found) {
-		n.reportPendingRestore(n.endpoint.Self(), n.found, err)
+		n.reportPendingRestore(n.endpoint.Self(), n.found, outcome, err)
 		if wait.Sleep(n.ctx, consensus.HeartbeatInterval) != nil {
 			return
 		}
@@ -167,7 +165,7 @@ func (n *Node) serveRestore(connection net.Conn, from fabric.Member) {
 	}
 	if err != nil {
 		reply.Error = err.Error()
-		n.reportPendingRestore(from, found, err)
+		n.reportPendingRestore(from, found, reply.Outcome, err)
 	} else {
 		n.reportRestore(from, found, reply.Outcome)
 	}
@@ -179,7 +177,7 @@ func isSameCommit(a, b configstore.Entry) bool {
 }
 
 // restoreConfig commits found, with its history, if the current revision is the startup
-// config or is in that history. An error means that there is no outcome yet.
+// config or is in that history. An error means that the outcome is not final.
 func (n *Node) restoreConfig(found foundConfig) (outcome string, err error) {
 	const restored, refused = "is restored", "is not restored: "
 	err = n.runExclusive(n.ctx, func(point readPoint) error {
@@ -199,11 +197,19 @@ func (n *Node) restoreConfig(found foundConfig) (outcome string, err error) {
 		case point.standbyError != nil:
 			return point.standbyError
 		default:
+			if err := n.commitBackup(point, found.Snapshot); err != nil {
+				return err
+			}
 			outcome = restored
-			return n.commitBackup(point, found.Snapshot)
 		}
 		return nil
 	})
+	if outcome == restored {
+		n.mutex.Lock()
+		revision := n.machine.GetCommitted().Snapshot.Revision
+		n.mutex.Unlock()
+		err = n.waitForProcessorVotes(n.ctx, revision)
+	}
 	return outcome, err
 }
 
@@ -238,11 +244,13 @@ func describeRestore(holder fabric.Member, found foundConfig, outcome string) st
 	return fmt.Sprintf("revision %d, found on %s, %s", found.Snapshot.Revision, holder, outcome)
 }
 
-// reportPendingRestore shows err, which has prevented an outcome so far, in the status.
-func (n *Node) reportPendingRestore(holder fabric.Member, found foundConfig, err error) {
+// reportPendingRestore shows err, which has prevented a final outcome so far, in the status.
+func (n *Node) reportPendingRestore(holder fabric.Member, found foundConfig, outcome string, err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if !found.Snapshot.IsZero() {
+	if outcome != "" {
+		n.restoreStatus = describeRestore(holder, found, "is in use, but not on both processors yet")
+	} else if !found.Snapshot.IsZero() {
 		n.restoreStatus = describeRestore(holder, found, "is not in use: "+cmp.Or(found.Objection, err.Error()))
 	}
 }

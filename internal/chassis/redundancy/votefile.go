@@ -2,6 +2,7 @@ package redundancy
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,6 +24,8 @@ const (
 	// voteSlotSize is one file system block, so a torn write damages one slot.
 	voteSlotSize  = 4096
 	voteSlotCount = 2
+	// storeTimeOffset is where a slot has a second envelope, with the storeTime of its version. It is optional.
+	storeTimeOffset = 256
 )
 
 // Vote is the content of a vote file.
@@ -55,17 +59,23 @@ type voteFile struct {
 	// hasBothSlots is set if the file had its full size when it was opened.
 	hasBothSlots bool
 	nextSlot     int
+	// version is the highest in the file. storeTime is the Unix time in nanoseconds of its first write, or 0 if that is unknown.
+	version   consensus.Version
+	storeTime int64
 	// damage is the reason why the file was unreadable when it was opened.
 	damage error
 
-	// foreignVote is the vote of another history that the file had when it was opened.
+	// foreignVote is the vote of a backup, or of another history, that the file had when it was opened.
 	foreignVote Vote
 	// isBackup is set if foreignVote was copied into a directory of historyID.
-	isBackup   bool
-	isArchived bool
+	isBackup bool
+	// needsArchive is set if foreignVote belongs to another history.
+	needsArchive bool
+	isArchived   bool
 }
 
-// openVoteFile returns the stored record of history, or the zero record.
+// openVoteFile returns the stored record of history, or the zero record. That of a backup is never
+// returned: it would supersede the router's version without the checks of a commit (restore.go).
 func openVoteFile(directory string, history ConfigHistory, logger *slog.Logger) (*voteFile, consensus.Record, error) {
 	file := &voteFile{path: filepath.Join(directory, voteFileName), logger: logger, historyID: history.ID}
 	vote, err := file.read()
@@ -79,16 +89,19 @@ func openVoteFile(directory string, history ConfigHistory, logger *slog.Logger) 
 	}
 	file.historyID = cmp.Or(history.ID, vote.HistoryID)
 	file.allocated = file.allocated && vote.HistoryID == file.historyID
-	if vote.IsZero() || history.Includes(vote) {
+	if vote.IsZero() || history.Includes(vote) && !hasBackup(directory) {
 		if file.allocated {
 			file.createMarker()
 		}
 		return file, vote.Record, nil
 	}
 	_, err = os.Stat(getMarkerPath(directory, history.ID))
-	file.foreignVote, file.isBackup, file.allocated = vote, err == nil, false
-	logger.Warn("the stored state belongs to another router or config history: this process relearns its state",
-		"revision", vote.Version.Snapshot.Revision, "archive", getArchivePath(directory, vote), "error", file.archiveForeignState())
+	file.foreignVote, file.needsArchive, file.allocated, file.version = vote, !history.Includes(vote), false, consensus.Version{}
+	file.isBackup = err == nil || !file.needsArchive
+	if err = file.archiveForeignState(); file.needsArchive {
+		logger.Warn("the stored state belongs to another router or config history: this process relearns its state",
+			"revision", vote.Version.Snapshot.Revision, "archive", getArchivePath(directory, vote), "error", err)
+	}
 	return file, consensus.Record{}, nil
 }
 
@@ -117,6 +130,9 @@ func (f *voteFile) read() (highest Vote, err error) {
 		case merged != highest:
 			highest, f.nextSlot = merged, (index+1)%voteSlotCount
 		}
+		if err == nil && vote == highest {
+			f.version, f.storeTime = vote.Version, decodeStoreTime(slot)
+		}
 	}
 	f.hasBothSlots = len(content) == voteSlotCount*voteSlotSize
 	f.allocated = !highest.IsZero() && !isMixed && f.hasBothSlots
@@ -124,14 +140,22 @@ func (f *voteFile) read() (highest Vote, err error) {
 }
 
 // encodeVoteSlot returns the history ID, unless it is zero, and then the record.
-func encodeVoteSlot(vote Vote) []byte {
+func encodeVoteSlot(vote Vote, storeTime int64) []byte {
 	version, payload := uint32(statefile.FirstFormatVersion), consensus.Encode(vote.Record)
 	if !vote.HistoryID.IsZero() {
 		version, payload = statefile.FormatVersion, slices.Concat(vote.HistoryID[:], payload)
 	}
 	slot := make([]byte, voteSlotSize)
 	copy(slot, statefile.Encode(version, payload))
+	copy(slot[storeTimeOffset:], statefile.Encode(version, binary.BigEndian.AppendUint64(nil, uint64(storeTime))))
 	return slot
+}
+
+// decodeStoreTime returns 0 if slot has none.
+func decodeStoreTime(slot []byte) (storeTime int64) {
+	payload, _ := statefile.Decode(slot[min(storeTimeOffset, len(slot)):])
+	_, _ = binary.Decode(payload, binary.BigEndian, &storeTime)
+	return storeTime
 }
 
 func decodeVoteSlot(slot []byte) (vote Vote, err error) {
@@ -148,12 +172,20 @@ func decodeVoteSlot(slot []byte) (vote Vote, err error) {
 
 // archiveForeignState fails on a disk that is read-only or full, and each write retries it.
 func (f *voteFile) archiveForeignState() (err error) {
-	if !f.foreignVote.IsZero() && !f.isArchived {
-		if err = archiveState(filepath.Dir(f.path), f.historyID, f.foreignVote, f.isBackup); errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
-		f.isArchived = err == nil
+	if f.foreignVote.IsZero() || f.isArchived {
+		return nil
 	}
+	directory := filepath.Dir(f.path)
+	if f.needsArchive {
+		err = linkFiles(directory, getArchivePath(directory, f.foreignVote))
+	}
+	if err == nil {
+		err = removeForeignState(directory, f.historyID, f.isBackup)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	f.isArchived = err == nil
 	return err
 }
 
@@ -162,7 +194,10 @@ func (f *voteFile) write(record consensus.Record) error {
 	if err := f.archiveForeignState(); err != nil {
 		return err
 	}
-	slot := encodeVoteSlot(Vote{f.historyID, record})
+	if record.Version != f.version {
+		f.version, f.storeTime = record.Version, time.Now().UnixNano()
+	}
+	slot := encodeVoteSlot(Vote{f.historyID, record}, f.storeTime)
 	if f.allocated && f.overwriteNextSlot(slot) == nil {
 		return nil
 	}

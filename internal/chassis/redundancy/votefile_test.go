@@ -2,6 +2,7 @@ package redundancy
 
 import (
 	"log/slog"
+	"path/filepath"
 	"testing"
 
 	"nsfr/internal/chassis/consensus"
@@ -26,5 +27,24 @@ func TestTornWriteKeepsThePreviousVote(t *testing.T) {
 		if err := statefile.Overwrite(file.path, int64(file.nextSlot*voteSlotSize+16), []byte("torn")); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestStoreTimeChangesOnlyWithTheVersion(t *testing.T) {
+	directory, history := t.TempDir(), ConfigHistory{ID: HistoryID{1}}
+	writeRecord := func(epoch, versionEpoch uint64) int64 {
+		file, _, err := openVoteFile(filepath.Join(directory, DirectoryName), history, slog.New(slog.DiscardHandler))
+		if err == nil {
+			version := consensus.Version{Epoch: fabric.Epoch{Counter: versionEpoch}}
+			err = file.write(consensus.Record{Epoch: fabric.Epoch{Counter: epoch}, Version: version})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return ReadStoredVote(directory).StoreTime
+	}
+	first, sameVersion, nextVersion := writeRecord(1, 1), writeRecord(2, 1), writeRecord(2, 2)
+	if first == 0 || sameVersion != first || nextVersion <= first {
+		t.Errorf("the store times are %d, %d and %d, expected a change only in the last", first, sameVersion, nextVersion)
 	}
 }

@@ -35,6 +35,11 @@ func TestDiskOfForkedHistoryControl(t *testing.T) { runForkedHistory(t, false) }
 // runBootWithLaterDisks returns all disks to an older copy, commits, and boots with the later disks of
 // processNames. Those also hold a commit for each of laterPrefixes.
 func runBootWithLaterDisks(t *testing.T, cardCount int, processNames string, laterPrefixes ...netip.Prefix) {
+	runBootWithCopiedDisks(t, "cp -a", cardCount, processNames, laterPrefixes...)
+}
+
+// runBootWithCopiedDisks is runBootWithLaterDisks, with the command that copies those disks.
+func runBootWithCopiedDisks(t *testing.T, copyCommand string, cardCount int, processNames string, laterPrefixes ...netip.Prefix) {
 	r := newRouter(t)
 	s := startRouterWithHistory(r, cardCount, 0)
 	olderPath := r.copyDisk(".")
@@ -52,7 +57,7 @@ func runBootWithLaterDisks(t *testing.T, cardCount int, processNames string, lat
 	r.waitUntilReady()
 	r.commitOriginatedPrefix(thirdPrefix)
 	r.stopSupervisor(syscall.SIGTERM)
-	r.runShell(laterPath, `for name in `+processNames+`; do rm -r $name; cp -a "$BACKUP/$name" .; done`)
+	r.runShell(laterPath, `for name in `+processNames+`; do rm -r $name; `+copyCommand+` "$BACKUP/$name" .; done`)
 	r.startSupervisor()
 	assertRunningConfig(r, s, thirdPrefix)
 }

@@ -19,6 +19,10 @@ func TestOneCardBootWithCardDiskOfLongerForkControl(t *testing.T) {
 	runBootWithLaterDisks(t, 2, "card-0", generatePrefixes(0, 3)...)
 }
 
+func TestBootWithLongerForkWithoutFileTimes(t *testing.T) {
+	runBootWithCopiedDisks(t, "cp -r", 1, "card-0", generatePrefixes(0, 3)...)
+}
+
 func TestFourCardBootWithCardDisksOfLongerFork(t *testing.T) {
 	runBootWithLaterDisks(t, 4, "card-2 card-3", generatePrefixes(0, 3)...)
 }
