@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -38,7 +39,7 @@ type ExecutableAction string
 
 // The actions.
 const (
-	// ActionCheckState fails unless it can read the state that the machine has stored.
+	// ActionCheckState fails unless it can read the state that the machine has stored, and the process could be replaced.
 	ActionCheckState ExecutableAction = "check-state"
 	// ActionRestart replaces a process with one that runs it. A standby exits, and a card hands over to its successor.
 	ActionRestart ExecutableAction = "restart"
@@ -83,11 +84,11 @@ func (s *server) addExecutableRoutes() {
 		})
 	})
 	s.handleExecutable("POST", "/"+ActionCheckState, func(request *http.Request, digest string) error {
-		version, err := decodeVersion(s.releases.Run(request.Context(), digest, "", "version", "--json"))
+		version, err := decodeVersion(s.releases.Run(request.Context(), digest, "version", "--json"))
 		if err != nil {
 			return err
 		}
-		return version.checkState(s.releases.RouterDirectory)
+		return cmp.Or(version.CheckState(s.releases.RouterDirectory), s.checkRestart(digest))
 	})
 	handleCommand(s, "POST "+executablesPath+"{digest}/select", func(request *http.Request, body selectRequest) (struct{}, error) {
 		return s.runUpgradeStep(request, func(_ *http.Request, digest string) error { return s.releases.Select(digest, body.Previous) })
@@ -101,6 +102,17 @@ func (s *server) addExecutableRoutes() {
 			return nil
 		})
 	})
+}
+
+// checkRestart fails if this process is a processor that must exit to run the executable with digest, and would not be replaced.
+func (s *server) checkRestart(digest string) error {
+	member := s.options.Member
+	path := release.GetHoldPath(s.releases.RouterDirectory, member.String())
+	running, _ := release.GetOwnDigest() // An unknown digest differs from every other.
+	if _, err := os.Stat(path); err == nil && member.IsProcessor() && running != digest {
+		return fmt.Errorf("%s is held, so the supervisor would not start it again: remove %s", member, path)
+	}
+	return nil
 }
 
 func (s *server) handleExecutable(method string, suffix ExecutableAction, handle func(*http.Request, string) error) {
@@ -136,6 +148,8 @@ func (h *processorHandler) addUpgradeRoutes(s *server) {
 	s.handleExecutable("POST", "/"+ActionRestart, func(_ *http.Request, digest string) error {
 		if h.backend.GetRole().Role == RoleActive || s.releases.GetSelection().Digest != digest {
 			return fmt.Errorf("only a standby restarts, and only while the executable %.12s is selected", digest)
+		} else if err := s.checkRestart(digest); err != nil {
+			return err
 		}
 		time.AfterFunc(restartDelay, func() {
 			if h.backend.GetRole().Role != RoleActive {
@@ -150,7 +164,7 @@ func (h *processorHandler) addUpgradeRoutes(s *server) {
 		if err != nil {
 			return ExecutableVersion{}, err
 		}
-		version, err := decodeVersion(s.releases.Run(ctx, digest, "", "version", "--json"))
+		version, err := decodeVersion(s.releases.Run(ctx, digest, "version", "--json"))
 		if err == nil && !committed.ConfirmDeadline.IsZero() {
 			err = fmt.Errorf("revision %d is unconfirmed, so the config may still change", committed.Revision.Revision)
 		} else if err == nil {
@@ -175,10 +189,14 @@ func (h *processorHandler) checkConfigSupport(
 		err = fabric.CheckSettings(router, version.Newest)
 	}
 	// The command applies the rules for a new config, which a committed one with warnings fails in any release.
-	if err == nil && router.CheckNew() == nil {
-		_, err = releases.Run(ctx, digest, text, "config", "check", "/dev/stdin")
+	if err != nil || router.CheckNew() != nil {
+		return err
 	}
-	return err
+	path, err := releases.FindPath(digest)
+	if err != nil {
+		return err
+	}
+	return release.CheckConfig(ctx, path, text)
 }
 
 // GetExecutableStatus describes the executables of member and its machine.

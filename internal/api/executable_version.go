@@ -47,9 +47,9 @@ func (v ExecutableVersion) CheckProtocol(name string, versions fabric.Versions) 
 	return nil
 }
 
-// checkState returns an error unless v reads every state file below routerDirectory.
-func (v ExecutableVersion) checkState(routerDirectory string) error {
-	if path, format := statefile.FindNewest(routerDirectory); format > v.StateFormat {
+// CheckState returns an error unless v reads every state file below directory.
+func (v ExecutableVersion) CheckState(directory string) error {
+	if path, format := statefile.FindNewest(directory); format > v.StateFormat {
 		return fmt.Errorf("version %s reads state formats up to %d, but %s has format %d", v.Version, v.StateFormat, path, format)
 	}
 	return nil

@@ -55,8 +55,14 @@ func newRouterCommand() *cobra.Command {
 func runRouter(ctx context.Context, configPath string, options supervisor.Options, level slog.Level) (err error) {
 	runtime.GOMAXPROCS(1) // The supervisor only waits, and each further CPU costs memory.
 	name, configError := loadStartupConfig(configPath, &options)
-	if options.StateDirectory, err = findStateDirectory(configPath); err != nil {
+	if directory, isUpgraded := release.FindRouterDirectory(); isUpgraded {
+		options.StateDirectory = directory
+	} else if options.StateDirectory, err = findStateDirectory(configPath); err != nil {
 		return cmp.Or(configError, err)
+	}
+	// The config file may be invalid by the time that an upgrade replaces this supervisor, also with an earlier release.
+	if err := os.Setenv(stateDirectoryVariable, options.StateDirectory); err != nil {
+		return err
 	}
 	if options.Executable, err = release.PublishInstalledPath(); err != nil {
 		return err

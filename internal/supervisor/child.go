@@ -61,11 +61,13 @@ type child struct {
 	// hadUnreadableDisk is set if the supervisor's start could not tell from the disk whether the process runs.
 	hadUnreadableDisk bool
 
-	// exit, output and executable belong to the goroutine of supervise.
+	// exit, output and the executables belong to the goroutine of supervise.
 	exit   exitCause
 	output *crashreport.Output
 	// executable is that of the latest process. It is nil before the first, unless the router was already running.
 	executable *executable
+	// previousExecutable is nil, or the one that a processor had before.
+	previousExecutable *executable
 
 	// linkedPID is the process whose link is open, or 0.
 	linkedPID      atomic.Int32
@@ -102,6 +104,7 @@ func (c *child) supervise(ctx, processContext context.Context) {
 		case c.runOnce(ctx, processContext):
 			delay = 0
 		default:
+			c.restorePreviousExecutable()
 			delay = min(max(2*delay, minimumRespawnDelay), maximumRespawnDelay)
 			_ = wait.Sleep(ctx, delay)
 		}

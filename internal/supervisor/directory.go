@@ -18,6 +18,7 @@ import (
 	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/chassis/redundancy"
 	"nsfr/internal/platform/logqueue"
+	"nsfr/internal/platform/release"
 	"nsfr/internal/platform/statefile"
 	"nsfr/internal/platform/wait"
 )
@@ -193,7 +194,7 @@ func inspectProcessDirectories(routerDirectory string) (directories []processDir
 }
 
 func getHoldPath(routerDirectory string, member fabric.Member) string {
-	return filepath.Join(routerDirectory, "hold-"+member.String())
+	return release.GetHoldPath(routerDirectory, member.String())
 }
 
 // Hold keeps member from being started or replaced until Release. It does not stop the process.

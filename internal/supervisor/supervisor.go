@@ -93,6 +93,9 @@ func Run(ctx context.Context, options Options) error {
 	} else if err != nil {
 		options.Logger.Warn("cannot restore the files of the state directory: the router uses the processes' copies", "error", err)
 	}
+	if err := options.getReleases().SaveInstalledPath(); err != nil {
+		options.Logger.Warn("cannot record the path of the installed executable", "error", err)
+	}
 	options.Logger.Info("router starting", "state_directory", options.StateDirectory, "api", api.GetAddress(files.Chassis, 0))
 	client, err := api.NewClient(files.Chassis, files.Credentials)
 	if err != nil {

@@ -70,16 +70,28 @@ func Check(ctx context.Context, client *api.Client, executable Executable) (plan
 	for _, agent := range agents {
 		if err := upload(ctx, client, agent, executable); err != nil {
 			return plan, err
-		} else if err := client.UseExecutable(ctx, agent, executable.Digest, api.ActionCheckState); err != nil {
-			return plan, err
 		}
 	}
-	version, err := client.CheckExecutable(ctx, executable.Digest)
+	version, err := checkStored(ctx, client, executable.Digest, statuses)
 	plan.To = version.Version
-	for index := 0; index < len(statuses) && err == nil; index++ {
-		err = version.CheckProtocol(fabric.Member(index).String(), statuses[index].RunningVersion.Versions)
-	}
 	return plan, err
+}
+
+// checkStored fails unless the router can run its stored executable with digest. It precedes every selection, also that of a
+// return. A refusal matches api.ErrRefused.
+func checkStored(ctx context.Context, client *api.Client, digest string, statuses []api.ExecutableStatus) (api.ExecutableVersion, error) {
+	for _, agent := range agents {
+		if err := client.UseExecutable(ctx, agent, digest, api.ActionCheckState); err != nil {
+			return api.ExecutableVersion{}, err
+		}
+	}
+	version, err := client.CheckExecutable(ctx, digest)
+	for index := 0; index < len(statuses) && err == nil; index++ {
+		if err = version.CheckProtocol(fabric.Member(index).String(), statuses[index].RunningVersion.Versions); err != nil {
+			err = api.Errorf(api.ErrRefused, "%v", err)
+		}
+	}
+	return version, err
 }
 
 func checkReadiness(redundancy api.Redundancy) error {

@@ -35,11 +35,20 @@ type permanentError string
 
 func (e permanentError) Error() string { return string(e) }
 
+// convertRefusal makes a refusal by the router permanent.
+func convertRefusal(err error) error {
+	if errors.Is(err, api.ErrRefused) {
+		return permanentError(err.Error())
+	}
+	return err
+}
+
 // ErrSuperseded ends an upgrade that must not be undone, because the router has a later instruction.
 const ErrSuperseded = permanentError("another upgrade or an installation has selected a different executable")
 
-// Run makes the router run the executable with digest, which Check or an earlier Run has left there. If a process
-// crashes meanwhile, its supervisor selects the executable with the digest origin, unless the two are equal. report gets each step.
+// Run makes the router run the executable with digest, which Check or an earlier Run has left there, if it still can. If a
+// process crashes meanwhile, its supervisor selects the executable with the digest origin, unless the two are equal.
+// report gets each step.
 func Run(ctx context.Context, client *api.Client, digest, origin string, report func(step string)) error {
 	u := upgrader{client: client, digest: digest, origin: origin, report: report, restartedPIDs: map[int]bool{}}
 	for u.stepTime = time.Now(); ; {
@@ -141,15 +150,19 @@ func (u *upgrader) selectExecutable(ctx context.Context, statuses []api.Executab
 	if slices.ContainsFunc(statuses, func(status api.ExecutableStatus) bool { return !slices.Contains(status.Stored, u.digest) }) {
 		return permanentError(fmt.Sprintf("the router no longer has the executable %.12s", u.digest))
 	}
+	// The router may have changed since Check, and a return has had none. It needs none for what every process runs.
+	if findOutdated(statuses, u.digest) >= 0 {
+		if _, err := checkStored(ctx, u.client, u.digest, statuses); err != nil {
+			return convertRefusal(err)
+		}
+	}
 	for index, status := range statuses {
 		member := fabric.Member(index)
 		if !slices.Contains(agents, member) && status.Running == statuses[index-1].Running {
 			continue
 		}
-		if err := u.client.SelectExecutable(ctx, member, u.digest, u.origin); errors.Is(err, api.ErrRefused) {
-			return permanentError(err.Error())
-		} else if err != nil {
-			return err
+		if err := u.client.SelectExecutable(ctx, member, u.digest, u.origin); err != nil {
+			return convertRefusal(err)
 		}
 	}
 	u.isSelected = true

@@ -43,7 +43,7 @@ var (
 
 // Start starts the notifier of this process, which lasts until the process exits.
 // Call it once, and before GetThreadIDs. The descriptors that are open at that
-// time, except sockets, stay open until the exit, even if they are closed.
+// time, except sockets and devices, stay open until the exit, even if they are closed.
 func Start() error {
 	// The runtime may use its poller on any thread, so the copies of the table must
 	// have the poller's descriptors. The first timer creates them.
@@ -95,7 +95,7 @@ func listenPrivately(address string) (listener int, err error) {
 	if err := unix.CloseRange(math.MaxInt32, math.MaxInt32, unix.CLOSE_RANGE_UNSHARE); err != nil {
 		return 0, os.NewSyscallError("close_range", err)
 	}
-	if err := closeCopiedSockets(); err != nil {
+	if err := closeCopiedDescriptors(); err != nil {
 		return 0, err
 	}
 	if listener, err = unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0); err != nil {
@@ -107,14 +107,18 @@ func listenPrivately(address string) (listener int, err error) {
 	return listener, os.NewSyscallError("listen", unix.Listen(listener, unix.SOMAXCONN))
 }
 
-// closeCopiedSockets closes the sockets in the private table of the calling thread, so that the process can still close them.
-func closeCopiedSockets() error {
+// closeCopiedDescriptors closes the sockets and devices in the private table of the calling thread, so that the
+// process can still release them. A TUN device, for one, cannot be opened again before that.
+func closeCopiedDescriptors() error {
 	entries, err := os.ReadDir("/proc/thread-self/fd")
 	for _, entry := range entries {
 		var status unix.Stat_t
 		descriptor, err := strconv.Atoi(entry.Name())
 		// The standard error may be the socket of a journal.
-		if err == nil && descriptor > unix.Stderr && unix.Fstat(descriptor, &status) == nil && status.Mode&unix.S_IFMT == unix.S_IFSOCK {
+		if err != nil || descriptor <= unix.Stderr || unix.Fstat(descriptor, &status) != nil {
+			continue
+		}
+		if fileType := status.Mode & unix.S_IFMT; fileType == unix.S_IFSOCK || fileType == unix.S_IFCHR {
 			_ = unix.Close(descriptor) // The descriptor is released after an error too.
 		}
 	}

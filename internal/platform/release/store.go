@@ -33,6 +33,8 @@ import (
 const (
 	directoryName     = "executables"
 	selectionFileName = "selection.json"
+	// installedFileName, in the router's directory, has the Store.InstalledPath of the current supervisor.
+	installedFileName = "installed-executable"
 	// installedVariable passes Store.InstalledPath from the first supervisor to every later process, which may run another file.
 	installedVariable = "NSFR_INSTALLED_EXECUTABLE"
 	// OwnPath names the executable of this process, also after its file has been replaced.
@@ -61,6 +63,27 @@ func PublishInstalledPath() (string, error) {
 // GetInstalledPath returns Store.InstalledPath in a process that a supervisor has started.
 func GetInstalledPath() string { return os.Getenv(installedVariable) }
 
+// SaveInstalledPath tells the processes that a supervisor adopts its InstalledPath, which may differ from theirs.
+func (s Store) SaveInstalledPath() error {
+	path := filepath.Join(s.RouterDirectory, installedFileName)
+	if saved, _ := os.ReadFile(path); string(saved) == s.InstalledPath { // An unreadable file is replaced.
+		return nil
+	}
+	return atomicfile.Write(path, []byte(s.InstalledPath))
+}
+
+// FindRouterDirectory returns the directory of a supervisor that has continued with a stored executable. It precedes PublishInstalledPath.
+func FindRouterDirectory() (directory string, isFound bool) {
+	own, _ := os.Executable() // An unknown path is not that of a stored executable.
+	isFound = GetInstalledPath() != "" && filepath.Base(filepath.Dir(own)) == directoryName && digestPattern.MatchString(filepath.Base(own))
+	return filepath.Dir(filepath.Dir(own)), isFound
+}
+
+// GetHoldPath returns the file whose presence keeps the supervisor from starting a process.
+func GetHoldPath(routerDirectory, processName string) string {
+	return filepath.Join(routerDirectory, "hold-"+processName)
+}
+
 // Selection says which executable the next process runs. An executable is named by its SHA-256 digest.
 type Selection struct {
 	// Digest is empty for the installed one.
@@ -83,7 +106,8 @@ func (s Store) getPath(name string) string {
 }
 
 func (s Store) identifyInstalled() string {
-	info, err := os.Stat(s.InstalledPath)
+	saved, _ := os.ReadFile(filepath.Join(s.RouterDirectory, installedFileName)) // A read-only disk may lack it.
+	info, err := os.Stat(cmp.Or(string(saved), s.InstalledPath))
 	if err != nil {
 		return ""
 	}
@@ -110,17 +134,40 @@ func (s Store) GetSelectedPath() string {
 	return s.InstalledPath
 }
 
-// Has reports whether the executable with digest is stored.
-func (s Store) Has(digest string) bool {
-	_, err := os.Stat(s.getPath(digest))
-	return err == nil && digestPattern.MatchString(digest)
+// fileVersion changes whenever a file is written or replaced.
+type fileVersion struct {
+	inode      uint64
+	size       int64
+	changeTime unix.Timespec
 }
 
-// List returns the digests of the stored executables.
+// verifiedFiles maps the path of each stored executable that this process has found intact to its fileVersion then.
+var verifiedFiles sync.Map
+
+// Has reports whether the executable with digest is stored and intact. It reads only a file that has changed since the last call.
+func (s Store) Has(digest string) bool {
+	var status unix.Stat_t
+	path := s.getPath(digest)
+	if !digestPattern.MatchString(digest) || unix.Stat(path, &status) != nil {
+		return false
+	}
+	version := fileVersion{status.Ino, status.Size, status.Ctim}
+	if verified, _ := verifiedFiles.Load(path); verified == version {
+		return true
+	}
+	// A process that is out of descriptors must not conclude that the file is damaged.
+	actual, err := HashFile(path)
+	if err == nil && actual == digest {
+		verifiedFiles.Store(path, version)
+	}
+	return err == nil && actual == digest || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
+}
+
+// List returns the digests of the intact stored executables.
 func (s Store) List() (digests []string) {
 	entries, _ := os.ReadDir(s.getPath("")) // A missing directory is an empty one.
 	for _, entry := range entries {
-		if digestPattern.MatchString(entry.Name()) {
+		if s.Has(entry.Name()) {
 			digests = append(digests, entry.Name())
 		}
 	}
@@ -162,8 +209,8 @@ func (s Store) Update(edit func(*Selection) error) error {
 // Select starts the trial of a stored executable. It first stores the ones in use, so that they can be selected again.
 // previous is the digest for Revert. If that file is not stored, the selection before the trial takes its place.
 func (s Store) Select(digest, previous string) error {
-	if !s.Has(digest) {
-		return fmt.Errorf("the router does not have the executable %.12s", digest)
+	if _, err := s.FindPath(digest); err != nil {
+		return err
 	}
 	for _, path := range []string{OwnPath, s.GetSelectedPath()} {
 		if err := s.addFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -257,12 +304,27 @@ func (s Store) removeUnused() error {
 	return err
 }
 
-// Run returns the standard output of the stored executable with digest.
-func (s Store) Run(ctx context.Context, digest, input string, arguments ...string) ([]byte, error) {
+// FindPath returns the path of the stored executable with digest.
+func (s Store) FindPath(digest string) (string, error) {
 	if !s.Has(digest) {
-		return nil, fmt.Errorf("the router does not have the executable %.12s", digest)
+		return "", fmt.Errorf("the router does not have the executable %.12s", digest)
 	}
-	return RunFile(ctx, s.getPath(digest), input, arguments...)
+	return s.getPath(digest), nil
+}
+
+// Run returns the standard output of the stored executable with digest.
+func (s Store) Run(ctx context.Context, digest string, arguments ...string) ([]byte, error) {
+	path, err := s.FindPath(digest)
+	if err != nil {
+		return nil, err
+	}
+	return RunFile(ctx, path, "", arguments...)
+}
+
+// CheckConfig returns an error unless the executable at path accepts text as a new config.
+func CheckConfig(ctx context.Context, path, text string) error {
+	_, err := RunFile(ctx, path, text, "config", "check", "/dev/stdin")
+	return err
 }
 
 // RunFile returns the standard output of the executable at path. An error has the start of its standard error.
