@@ -192,10 +192,13 @@ func (c *LargeCommunity) UnmarshalText(text []byte) error {
 
 // ExtendedCommunity is an extended community (RFC 4360) or a range of them. It is written "rt:64500:100",
 // "soo:192.0.2.1:7", as 16 hexadecimal digits after "0x", or "*". The forms with a two-byte and a
-// four-byte AS number (RFC 5668) are the same community.
+// four-byte AS number (RFC 5668) are the same community to a match or a removal.
 type ExtendedCommunity CommunityRange
 
 const extendedTypeTwoByteAS, extendedTypeAddress, extendedTypeFourByteAS = 0, 1, 2
+
+// fourByteFormFlag, in the third field of an ExtendedCommunity, keeps the form in which a file has written a small AS number.
+const fourByteFormFlag = 1 << 16
 
 var (
 	extendedSubtypeNames = map[uint32]string{2: "rt", 3: "soo"}
@@ -211,9 +214,14 @@ func DecodeExtendedCommunity(wire []byte) (decoded ExtendedCommunity) {
 }
 
 // GetRange implements AnyCommunity.
-func (c ExtendedCommunity) GetRange() CommunityRange { return CommunityRange(c) }
+func (c ExtendedCommunity) GetRange() CommunityRange {
+	if c[2].Min&fourByteFormFlag != 0 {
+		c[2] = NumberRange{c[2].Min & math.MaxUint8, c[2].Min & math.MaxUint8}
+	}
+	return CommunityRange(c)
+}
 
-// AppendWire implements AnyCommunity. It uses the two-byte form of an AS number if it can.
+// AppendWire implements AnyCommunity. It uses the two-byte form of an AS number if it can, unless the file has the other.
 func (c ExtendedCommunity) AppendWire(buffer []byte) []byte {
 	administrator, value, kind := c[0].Min, c[1].Min, c[2].Min
 	if kind>>8 == extendedTypeTwoByteAS {
@@ -222,7 +230,7 @@ func (c ExtendedCommunity) AppendWire(buffer []byte) []byte {
 		}
 		kind |= extendedTypeFourByteAS << 8
 	}
-	return binary.BigEndian.AppendUint64(buffer, uint64(kind)<<48|uint64(administrator)<<16|uint64(value))
+	return binary.BigEndian.AppendUint64(buffer, uint64(kind&math.MaxUint16)<<48|uint64(administrator)<<16|uint64(value))
 }
 
 // String returns a form such as "rt:64500:100".
@@ -260,7 +268,12 @@ func parseExtendedCommunity(text string) (parsed ExtendedCommunity, isValid bool
 	}
 	if digits, isHexadecimal := strings.CutPrefix(text, "0x"); isHexadecimal {
 		value, err := strconv.ParseUint(digits, 16, 64)
-		return DecodeExtendedCommunity(binary.BigEndian.AppendUint64(nil, value)), err == nil && len(digits) == 2*ExtendedCommunitySize
+		parsed = DecodeExtendedCommunity(binary.BigEndian.AppendUint64(nil, value))
+		if binary.BigEndian.Uint64(parsed.AppendWire(nil)) != value {
+			kind := fourByteFormFlag | uint32(value>>48)
+			parsed[2] = NumberRange{kind, kind}
+		}
+		return parsed, err == nil && len(digits) == 2*ExtendedCommunitySize
 	}
 	name, rest, _ := strings.Cut(text, ":")
 	var kind uint32

@@ -19,7 +19,7 @@ A plain `config rollback` to an older revision still keeps the drains, as docume
 A drain also follows a port or an interface whose name is new, and whose card, device and peer are those of the drained one. Before, the rename
 counted as a removal, and traffic returned during the maintenance.
 
-**Not reproduced.** The same report said that `drain: null` ends nothing, and that a merge cannot remove a drained port. `TestMergeOfNullEndsDrain` and
-`TestMergeRemovesDrainedPort` passed before this change.
+**Fixed earlier.** The same report said that `drain: null` ends nothing, and that a merge cannot remove a drained port. `TestMergeOfNullEndsDrain` and
+`TestMergeRemovesDrainedPort` passed before this change, since af72b096 had corrected both.
 
 **Tests.** `TestRollbackOfUnconfirmedDrain`, `TestRollbackOfUnconfirmedCommitWithDrain`, `TestFleetRollbackOfDrain`, `TestRollbackOfWorseRouterWithDrain`, `config.TestDrainFollowsARename`.

@@ -65,9 +65,10 @@ func newCommunitySet[T config.AnyCommunity](communities []T) communitySet {
 			ranges = append(ranges, community.GetRange())
 			continue
 		}
-		list = community.AppendWire(list)
 		if _, isExtended := any(community).(config.ExtendedCommunity); isExtended {
-			list = appendFourByteForm(list, first)
+			list = appendFourByteForm(config.ExtendedCommunity(community.GetRange()).AppendWire(list), first)
+		} else {
+			list = community.AppendWire(list)
 		}
 	}
 	set := indexCommunities(getElementSize[T](), list)
