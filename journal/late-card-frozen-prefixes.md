@@ -46,3 +46,5 @@ A neighbor on the late card whose previous connection ended after the standby's 
 The simulator reports that as `closed-connection`, in 1 of about 5,000 seeds with this event. A close record with the input offset would spare most of those sessions.
 
 **Tests.** `rib.TestReplacedLatePathDoesNotReturn`, `rib.TestAbandonedLateInputKeepsOnlyItsOwnEntries`, and `go run ./test/simulator -event crash-beside-late-card`.
+
+Later fixes removed most of the cost and the limits: [the returning path](bugs/late-card-returns-a-withdrawn-path.md) and [the reset](bugs/late-card-resets-a-new-session.md).

@@ -111,8 +111,15 @@ func (c *Continuation) CanJoinLater() (canJoin bool) {
 }
 
 // CaughtUp is closed once the reader of Relay has asked for more than the input that the
-// previous processor may have read.
+// previous processor may have read, unless EndImport has preceded that.
 func (c *Continuation) CaughtUp() <-chan struct{} { return c.socket.caughtUp }
+
+// EndImport states that the reader, which calls it, discards all further input.
+func (c *RelayConn) EndImport() {
+	if socket, isContinued := c.Conn.(*joiningConn); isContinued {
+		socket.markCaughtUp = func() {}
+	}
+}
 
 // finishContinuation requires the programmer's mutex.
 func (l *link) finishContinuation() {

@@ -26,16 +26,18 @@ type confirmation struct {
 
 // Confirm logs a connection whose OPEN the router is about to confirm. The previous one must have been closed.
 func (l *Log) Confirm(connection Connection) session.Confirmation {
-	l.logConnection(Record{Kind: recordConfirm, Connection: &connection}, l.startIfEmpty)
+	l.logConnection(func() Record {
+		l.startIfEmpty()
+		return Record{Kind: recordConfirm, Connection: &connection}
+	})
 	return confirmation{l, connection}
 }
 
-// logConnection calls prepare with the sender's mutex held, and then appends and publishes record.
-func (l *Log) logConnection(record Record, prepare func()) {
+// logConnection calls prepare with the sender's mutex held, and then appends and publishes its result.
+func (l *Log) logConnection(prepare func() Record) {
 	s := l.sender
 	s.mutex.Lock()
-	prepare()
-	l.appendRecord(record)
+	l.appendRecord(prepare())
 	s.mutex.Unlock()
 	l.publish()
 	s.retentionChanged.Notify()
@@ -72,7 +74,10 @@ func (c confirmation) checkProtected() error {
 }
 
 func (c confirmation) Establish(inputOffset uint64) {
-	c.log.logConnection(Record{Kind: recordEstablish, InputOffset: inputOffset}, func() { c.log.lastBulkTime = time.Now() })
+	c.log.logConnection(func() Record {
+		c.log.lastBulkTime = time.Now()
+		return Record{Kind: recordEstablish, InputOffset: inputOffset}
+	})
 }
 
 // Close leaves notification in the cards' directory until finish is called, so that a successor can send it.
@@ -81,7 +86,13 @@ func (c confirmation) Close(notification []byte) (finish func()) {
 	if len(notification) > 0 {
 		pending = termination{c.connection.ID, c.connection.Card, notification}
 	}
-	l.logConnection(Record{Kind: recordClose}, func() { l.termination, l.hasHiddenPaths, l.isImportingBulk = pending, false, false })
+	l.logConnection(func() Record {
+		l.termination, l.hasHiddenPaths, l.isImportingBulk = pending, false, false
+		if len(l.entries) > 0 && l.entries[len(l.entries)-1].isFinal { // No offset covers that input.
+			return Record{Kind: recordClose}
+		}
+		return Record{Kind: recordClose, InputOffset: l.head.Input.Offset}
+	})
 	return func() {
 		l.sender.mutex.Lock()
 		if l.termination.ID == c.connection.ID {

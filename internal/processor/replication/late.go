@@ -57,7 +57,7 @@ func (c *Continued) ConfirmWatermarks(ctx context.Context) (Watermarks, error) {
 func (c *Continued) FinishLateInput(ctx context.Context) {
 	select {
 	case <-c.continuation.CaughtUp():
-		c.LateInput.Finish()
+		c.LateInput.FinishExcept(c.incompleteFamilies)
 	case <-c.continuation.Ended():
 		c.LateInput.Abandon()
 	case <-ctx.Done():

@@ -50,7 +50,8 @@ const (
 type Record struct {
 	Kind   RecordKind
 	Family route.Family `json:",omitzero"`
-	// Connection belongs to recordConfirm, and InputOffset to recordEstablish.
+	// Connection belongs to recordConfirm. InputOffset is where the input starts for recordEstablish,
+	// and for recordClose where the imported input ends, or 0 if that is unknown.
 	Connection  *Connection `json:",omitempty"`
 	InputOffset uint64      `json:",omitempty"`
 }
@@ -148,12 +149,17 @@ func hasClose(records []Record) bool {
 	return slices.ContainsFunc(records, func(record Record) bool { return record.Kind == recordClose })
 }
 
+// excludeFamilies returns those of families for which records have none of kinds.
+func excludeFamilies(families route.FamilySet, records []Record, kinds ...RecordKind) route.FamilySet {
+	for _, record := range records {
+		families[record.Family] = families[record.Family] && !slices.Contains(kinds, record.Kind)
+	}
+	return families
+}
+
 // flushesFamilies reports whether records delete every path of families.
 func flushesFamilies(records []Record, families route.FamilySet) bool {
-	for _, record := range records {
-		families[record.Family] = families[record.Family] && record.Kind != RecordFlush && record.Kind != RecordFlushReceived
-	}
-	return families == route.FamilySet{}
+	return excludeFamilies(families, records, RecordFlush, RecordFlushReceived) == route.FamilySet{}
 }
 
 // isMalformedInput reports whether an import has stopped at a faulty UPDATE, and has kept the paths from before it.

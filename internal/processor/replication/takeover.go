@@ -14,6 +14,7 @@ import (
 	"nsfr/internal/platform/wait"
 	"nsfr/internal/processor/rib"
 	"nsfr/internal/processor/session"
+	"nsfr/internal/wire/route"
 )
 
 // Continued is an established connection that a successor has taken over.
@@ -29,6 +30,8 @@ type Continued struct {
 	LateInput    *rib.LateInput
 	continuation *cardlink.Continuation
 	state        *State
+	// incompleteFamilies accompanies LateInput, and is that of the logReplay.
+	incompleteFamilies route.FamilySet
 	// replayed is the input from start, which is where the standby was.
 	start    session.InputState
 	replayed []byte
@@ -56,6 +59,8 @@ type logReplay struct {
 	continuationError error
 	// hasInput is set if the paths reflect all of that connection's input that the previous processor may have read.
 	hasInput bool
+	// incompleteFamilies holds those whose stale paths may lack input of a connection that has ended.
+	incompleteFamilies route.FamilySet
 }
 
 var (
@@ -136,9 +141,7 @@ func (r *logReplay) applyMissedRecords(records []Record) {
 	for index, record := range records {
 		later := records[index+1:]
 		if record.Kind == recordClose && r.IsEstablished {
-			r.abandonContinuation()
-			r.lacksInput = (r.lacksInput || !r.hasInput) && !flushesFamilies(later, r.Negotiated.Families)
-			r.wasOpen = false
+			r.closeConnection(record, later)
 		}
 		r.applyRecord(record)
 		// The input of a session that is down may be over a limit, or fatal.
@@ -151,13 +154,28 @@ func (r *logReplay) applyMissedRecords(records []Record) {
 	}
 }
 
+// closeConnection precedes record, which closes the established connection, and the later records.
+func (r *logReplay) closeConnection(record Record, later []Record) {
+	if hasInput := r.hasInput || record.InputOffset != 0 && r.Input.Offset >= record.InputOffset; !hasInput {
+		r.isCardLate = r.isCardLate || errors.Is(r.continuationError, cardlink.ErrCardIsLate)
+		for family, isNegotiated := range r.Negotiated.Families {
+			r.incompleteFamilies[family] = r.incompleteFamilies[family] || isNegotiated
+		}
+	}
+	r.abandonContinuation()
+	r.incompleteFamilies = excludeFamilies(r.incompleteFamilies, later, RecordFlush, RecordFlushReceived, RecordSweepStale)
+	r.lacksInput, r.wasOpen = r.incompleteFamilies != route.FamilySet{}, false
+}
+
 // finish reports whether the established connection continues.
 func (r *logReplay) finish() (isContinued bool) {
 	if !r.IsEstablished || r.Stream == nil {
 		return false
 	}
 	err := errLogIsGone
-	if !r.lacksRecords && !r.lacksInput {
+	// The prefixes that depend on a late card are frozen in any case, and can stay so until the neighbor resends them.
+	if !r.lacksRecords && (!r.lacksInput || errors.Is(r.continuationError, cardlink.ErrCardIsLate)) {
+		r.continued.incompleteFamilies = r.incompleteFamilies
 		err = r.state.admitContinuation(r.Successor, &r.continued, r.continuationError)
 	}
 	if err == nil {

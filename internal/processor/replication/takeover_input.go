@@ -29,7 +29,7 @@ const (
 func (r *logReplay) readConnection(mayContinue bool) {
 	stack.Reserve()
 	r.continued, r.continuationError, r.hasInput = Continued{HeldNeighbor: r.HeldNeighbor, state: r.state}, errNotAttempted, false
-	if mayContinue && r.IsNonstop && !r.lacksInput {
+	if mayContinue && r.IsNonstop && (!r.lacksInput || r.isCardLate) {
 		r.continuationError = r.continueSession()
 	}
 	r.closeSpare()

@@ -2,6 +2,7 @@ package rib
 
 import (
 	"math"
+	"slices"
 
 	"nsfr/internal/processor/rib/bitset"
 	"nsfr/internal/processor/rib/column"
@@ -48,6 +49,8 @@ type matrixColumn struct {
 	// occupiedRows lists the rows with a path, unless isDense is set.
 	occupiedRows []uint32
 	isDense      bool
+	// isLate is set for the neighbor of a LateInput. The decision may omit its paths, so they eliminate no other.
+	isLate bool
 }
 
 type pathRow struct {
@@ -125,6 +128,7 @@ func (m *pathMatrix) getCells(columnIndex int) []uint32 {
 // addColumn copies the cells of one neighbor. The caller holds in.mutex.
 func (m *pathMatrix) addColumn(in *adjRIBIn, view *adjRIBInView) {
 	added, cells := matrixColumn{view: view, isDense: in.paths.IsDense()}, m.getCells(len(m.columns))
+	added.isLate = slices.ContainsFunc(in.table.lateInputs, func(late *LateInput) bool { return late.neighbor == in.neighbor })
 	if added.isDense {
 		m.reader.ReadDense(&in.paths, cells)
 		addDifferences(m.differences, cells)
@@ -183,7 +187,7 @@ func (m *pathMatrix) findContenders(topology *topology, evaluator *pathEvaluator
 		}
 	}
 	for columnIndex := range m.columns {
-		view, cells := m.columns[columnIndex].view, m.getCells(columnIndex)
+		view, isLate, cells := m.columns[columnIndex].view, m.columns[columnIndex].isLate, m.getCells(columnIndex)
 		bounds := m.getScoreBounds(topology, view)
 		rowIndexes := m.filterColumn(&m.columns[columnIndex], cells, bounds.upper)
 		if view.classFlags.Has(pathclass.HasOriginator | pathclass.HasSetPort) {
@@ -196,7 +200,9 @@ func (m *pathMatrix) findContenders(topology *topology, evaluator *pathEvaluator
 					class: class, maxScore: makeScore(class.Preference, bounds.upper),
 					cell: cells[rowIndex], row: uint16(rowIndex), column: uint16(columnIndex),
 				})
-				m.raiseThreshold(rowIndex, bounds.getMinScore(class), class.Port)
+				if !isLate {
+					m.raiseThreshold(rowIndex, bounds.getMinScore(class), class.Port)
+				}
 			}
 		}
 	}

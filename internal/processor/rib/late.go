@@ -10,15 +10,20 @@ import (
 // LateInput belongs to a continued connection whose card has yet to deliver the input that the standby lacks. The previous
 // processor may have applied that input, and its FIB batches name every prefix for which a card or a neighbor could tell.
 //
-// Invariant: no such prefix is selected by the late neighbor's older path, or by its absence. The prefix is frozen instead:
-// it keeps its entry, and is neither advertised nor withdrawn. Only a deadline or the removal of its source ends that before Finish.
+// Invariant: the late neighbor's older path is never selected for such a prefix. If the result depends on that neighbor's real path,
+// the prefix is frozen instead: it keeps its entry, and is neither advertised nor withdrawn. A prefix whose entry must go, as at
+// a deadline, is selected from the other paths.
 type LateInput struct {
 	neighbor *Neighbor
-	stream   *Stream
-	// The selection lock guards the sets. suspect holds the prefixes whose path the input may have changed visibly. They are
+	// The selection lock guards stream and the sets. stream is nil once it has delivered its input, but that of an earlier one is lost.
+	stream *Stream
+	// suspect holds the prefixes whose path the input may have changed visibly. They are
 	// frozen while that path is the best. selected holds those of them that have had the neighbor as their
-	// source, and so are always frozen.
-	suspect, selected [route.FamilyCount]bitset.Set
+	// source, and so are always frozen. omitted holds further prefixes, which are selected without the neighbor's path and
+	// wait for nothing: their mirrored entry shows that the neighbor had none, or the input is lost.
+	suspect, selected, omitted [route.FamilyCount]bitset.Set
+	// mayLackCommit is that of the Promotion, and so is the same for all of its inputs.
+	mayLackCommit bool
 	// finished is nil for a family without suspect prefixes after the promotion, and is closed when they are released.
 	finished [route.FamilyCount]chan struct{}
 }
@@ -30,53 +35,85 @@ func (n *Neighbor) NewLateInput() *LateInput {
 	return &LateInput{neighbor: n, stream: n.stream}
 }
 
-// isSuperseded reports whether the connection has ended, and a later one has announced or withdrawn the prefix id.
-func (l *LateInput) isSuperseded(family route.Family, id uint32) bool {
+// isSuperseded reports whether the connection has ended, and the row has what a later one has announced or withdrawn.
+func (l *LateInput) isSuperseded(w *worker, rowIndex int) bool {
+	family, id, cell := w.table.family, w.openIDs[rowIndex], w.getCell(l.neighbor.source, rowIndex)
 	in, output := l.neighbor.received[family], l.neighbor.output.FindStream(family)
 	in.mutex.RLock()
 	defer in.mutex.RUnlock()
-	return output != nil && (l.stream == nil || output != l.stream.output) && in.refreshed.Has(id)
+	isResent := (in.refreshed.Has(id) || in.staleCount == 0 && cell != 0) && in.paths.Get(id) == cell
+	return output != nil && (l.stream == nil || output != l.stream.output) && isResent
 }
 
 // Finish follows the import of the input. The selection is asynchronous.
 func (l *LateInput) Finish() { l.FinishFamilies(route.Families[:]...) }
 
+// FinishExcept is Finish for a connection that has followed one whose input is lost for the families
+// incomplete. Those are abandoned, and each prefix is released when this connection resends it.
+func (l *LateInput) FinishExcept(incomplete route.FamilySet) {
+	for _, family := range route.Families {
+		if !incomplete[family] {
+			l.FinishFamilies(family)
+		}
+	}
+	l.editSets(route.Families[:], func(t *table) {
+		l.stream = nil
+		l.abandonPrefixes(t)
+	})
+}
+
 // FinishFamilies follows a sweep or flush of families. If the connection has ended without
 // the input, that is when the paths are complete again. A repeated call has no effect.
 func (l *LateInput) FinishFamilies(families ...route.Family) {
-	l.releasePrefixes(families, func(*table, uint32) bool { return true })
+	l.editSets(families, func(t *table) {
+		l.markPrefixesDirty(t)
+		l.suspect[t.family], l.omitted[t.family] = bitset.Set{}, bitset.Set{}
+	})
 }
 
-// Abandon follows the end of the connection without the input. The neighbor's
-// entries, whose paths may be lost with it, stay frozen until FinishFamilies.
-func (l *LateInput) Abandon() {
-	l.releasePrefixes(route.Families[:], func(t *table, id uint32) bool { return t.states.At(id).entry.Source != l.neighbor.source })
+// Abandon follows the end of the connection without the input. Until FinishFamilies, the neighbor's entries, whose
+// paths may be lost with it, stay frozen, and the other suspect prefixes are selected without its older paths.
+func (l *LateInput) Abandon() { l.editSets(route.Families[:], l.abandonPrefixes) }
+
+func (l *LateInput) abandonPrefixes(t *table) {
+	for _, id := range slices.Collect(l.suspect[t.family].All()) {
+		if id >= t.index.GetIDLimit() || t.states.At(id).entry.Source != l.neighbor.source {
+			l.suspect[t.family].Remove(id)
+			l.omitted[t.family].Add(id)
+		}
+	}
+	l.markPrefixesDirty(t)
 }
 
-func (l *LateInput) releasePrefixes(families []route.Family, isReleased func(t *table, id uint32) bool) {
+func (l *LateInput) markPrefixesDirty(t *table) {
+	for _, set := range []*bitset.Set{&l.suspect[t.family], &l.omitted[t.family]} {
+		for id := range set.All() {
+			if id < t.index.GetIDLimit() {
+				t.markDirty(id)
+			}
+		}
+	}
+}
+
+// editSets calls edit, which adds no suspect prefix, with the selection lock held.
+func (l *LateInput) editSets(families []route.Family, edit func(*table)) {
 	r := l.neighbor.rib
 	r.runBetweenBatches(func() {
 		for _, family := range families {
-			t, suspect := r.tables[family], &l.suspect[family]
-			if suspect.Len() == 0 {
-				continue
-			}
-			for _, id := range slices.Collect(suspect.All()) {
-				if isValid := id < t.index.GetIDLimit(); !isValid {
-					suspect.Remove(id)
-				} else if isReleased(t, id) {
-					suspect.Remove(id)
-					t.markDirty(id)
-				}
-			}
-			if suspect.Len() == 0 {
-				*suspect, l.selected[family] = bitset.Set{}, bitset.Set{}
-				t.lateInputs = slices.DeleteFunc(t.lateInputs, func(other *LateInput) bool { return other == l })
+			t, hadSuspects := r.tables[family], l.suspect[family].Len() > 0
+			edit(t)
+			if hadSuspects && l.suspect[family].Len() == 0 {
+				l.selected[family] = bitset.Set{}
 				close(l.finished[family])
 			}
+			t.lateInputs = slices.DeleteFunc(t.lateInputs, func(late *LateInput) bool { return !late.hasPrefixes(family) })
 		}
 	})
 	r.selector.expedite.Notify()
+}
+
+func (l *LateInput) hasPrefixes(family route.Family) bool {
+	return l.suspect[family].Len()+l.omitted[family].Len() > 0
 }
 
 // GetFinished follows the promotion. It returns nil if no prefix of family waits for l, and otherwise
@@ -91,6 +128,11 @@ func (t *table) findSuspectPrefixes(promotion *Promotion) (all *bitset.Set) {
 	}
 	addPrefix := func(late *LateInput, id uint32, installedSource route.SourceID) {
 		all.Add(id)
+		last := t.mirror.Entries.At(id).Entry
+		if last.Source != late.neighbor.source && last.Flags&route.HasOtherPath == 0 && !promotion.MayLackCommit {
+			late.omitted[t.family].Add(id)
+			return
+		}
 		late.suspect[t.family].Add(id)
 		if installedSource == late.neighbor.source {
 			late.selected[t.family].Add(id)
@@ -98,6 +140,10 @@ func (t *table) findSuspectPrefixes(promotion *Promotion) (all *bitset.Set) {
 	}
 	// The mirror has given each of these prefixes an ID, so this cannot fail.
 	_ = visitPrefixes(t, promotion.UnconfirmedChanges, getChangePrefix, func(id uint32, change *route.Change) {
+		last := t.mirror.Entries.At(id)
+		if !t.mirror.differing.Has(id) && change.Entry.Source == last.Entry.Source && change.Fingerprint == last.Fingerprint {
+			return // The standby's own paths give this result.
+		}
 		for _, late := range promotion.LateInputs {
 			addPrefix(late, id, change.Entry.Source)
 		}
@@ -112,8 +158,12 @@ func (t *table) findSuspectPrefixes(promotion *Promotion) (all *bitset.Set) {
 		}
 	}
 	for _, late := range promotion.LateInputs {
+		late.mayLackCommit = promotion.MayLackCommit
 		if late.suspect[t.family].Len() > 0 {
-			late.finished[t.family], t.lateInputs = make(chan struct{}), append(t.lateInputs, late)
+			late.finished[t.family] = make(chan struct{})
+		}
+		if late.hasPrefixes(t.family) {
+			t.lateInputs = append(t.lateInputs, late)
 		}
 	}
 	for neighbor := range t.rib.topology.Load().iterateNeighbors {
@@ -122,43 +172,100 @@ func (t *table) findSuspectPrefixes(promotion *Promotion) (all *bitset.Set) {
 	return all
 }
 
-// mayChange reports whether the input may change result, the decision for the prefix id.
-func (l *LateInput) mayChange(w *worker, id uint32, result *rowDecision) bool {
+// isSuspect reports whether the neighbor's path in a row, or its absence, may be outdated.
+func (l *LateInput) isSuspect(w *worker, rowIndex int) bool {
 	family := w.table.family
-	if !l.suspect[family].Has(id) || w.topology.getAdjRIBIn(l.neighbor.source, family) == nil {
-		return false
-	}
-	isBest := result.best != nil && l.isSourceOf(result.best)
-	return (isBest || l.selected[family].Has(id)) && !l.isSuperseded(family, id)
+	isConfigured := w.topology.getAdjRIBIn(l.neighbor.source, family) != nil
+	return isConfigured && l.suspect[family].Has(w.openIDs[rowIndex]) && !l.isSuperseded(w, rowIndex)
 }
 
-// isFrozen reports whether the item must keep its source, instead of following result.
-func (w *worker) isFrozen(item *selectionItem, result *rowDecision, rowIndex int) bool {
-	t, state := w.table, &item.state
-	if !slices.ContainsFunc(t.lateInputs, func(late *LateInput) bool { return late.mayChange(w, item.id, result) }) {
+// mayChange reports whether the input may change result, the decision for item.
+func (l *LateInput) mayChange(w *worker, item *selectionItem, result *rowDecision, rowIndex int) bool {
+	isBest := result.best != nil && l.isSourceOf(result.best)
+	isSelected := item.state.entry.Source == l.neighbor.source || l.selected[w.table.family].Has(item.id)
+	return (isBest || isSelected) && l.isSuspect(w, rowIndex)
+}
+
+// applyLateInputs reports whether the item must keep its route. Otherwise it follows result, from which the outdated paths are removed.
+func (w *worker) applyLateInputs(item *selectionItem, result *rowDecision, rowIndex int) (isFrozen bool) {
+	t := w.table
+	w.omitLatePaths(result, func(late *LateInput) bool { return late.omitted[t.family].Has(item.id) && !late.isSuperseded(w, rowIndex) })
+	if !slices.ContainsFunc(t.lateInputs, func(late *LateInput) bool { return late.mayChange(w, item, result, rowIndex) }) {
 		return false
 	}
-	in := w.topology.getAdjRIBIn(state.entry.Source, t.family)
-	switch {
-	case state.flags.has(flagUnresolved) || state.localPort != route.NoPort:
+	candidates := result.Candidates
+	w.omitLatePaths(result, func(late *LateInput) bool { return late.isSuspect(w, rowIndex) })
+	if item.state.entry.Source == route.NoSource {
+		return t.lateInputs[0].mayLackCommit
+	}
+	if !w.mayKeepRoute(item, rowIndex) || !w.awaitLatePath(item, result.best, candidates[len(result.Candidates):], rowIndex) {
 		return false
-	case state.entry.Source == route.NoSource:
-		return true
-	case in == nil || !w.topology.isPortUp(state.entry.Port, t.family):
+	}
+	result.Candidates = candidates
+	w.updateFrozenEntry(&item.state.entry, result)
+	return true
+}
+
+// omitLatePaths decides result again without the paths of the matching neighbors, which it moves behind the end of its candidates.
+func (w *worker) omitLatePaths(result *rowDecision, matches func(*LateInput) bool) {
+	paths := result.Candidates
+	for _, late := range w.table.lateInputs {
+		index := slices.IndexFunc(paths, func(path candidate) bool { return late.isSourceOf(&path) })
+		if last := len(paths) - 1; index >= 0 && matches(late) {
+			paths[index], paths[last] = paths[last], paths[index]
+			paths = paths[:last]
+		}
+	}
+	if len(paths) < len(result.Candidates) {
+		result.Candidates, result.ExcludedPort, result.DependsOnPrefix = paths, route.NoPort, true
+		result.best, result.backup = result.SelectBest(), nil
+		result.multipath = w.multipath.findSet(w.topology, result)
+	}
+}
+
+// mayKeepRoute reports whether the item has a BGP route that no deadline and no commit has ended.
+func (w *worker) mayKeepRoute(item *selectionItem, rowIndex int) bool {
+	state := &item.state
+	switch in := w.topology.getAdjRIBIn(state.entry.Source, w.table.family); {
+	case in == nil || state.flags.has(flagUnresolved) || state.localPort != route.NoPort:
 		return false
 	case in.hasMissedDeadline.Load() && w.hasLostPath(state.entry, rowIndex):
 		return false
 	default:
 		// After a later commit, the new export rules must not see attributes from the previous import rules.
-		return state.attributeID == 0 || !t.isOutdated(item.id)
+		return state.attributeID == 0 || !w.table.isOutdated(item.id)
 	}
+}
+
+// awaitLatePath reports whether the item waits for a late neighbor's path. best is the best of the other paths, or nil. An entry
+// that has lost its path moves to its backup port if that is a late neighbor's. It keeps its source, whose route the neighbors hold.
+func (w *worker) awaitLatePath(item *selectionItem, best *candidate, latePaths []candidate, rowIndex int) bool {
+	entry, family := &item.state.entry, w.table.family
+	isLatePort := func(port route.PortID) bool {
+		return slices.ContainsFunc(latePaths, func(path candidate) bool { return path.Port == port }) ||
+			slices.ContainsFunc(w.table.lateInputs, func(late *LateInput) bool {
+				return late.isSuspect(w, rowIndex) && late.neighbor.received[family].getPort() == port
+			})
+	}
+	isSourceLate := slices.ContainsFunc(w.table.lateInputs, func(late *LateInput) bool {
+		return late.neighbor.source == entry.Source && late.isSuspect(w, rowIndex)
+	})
+	switch isUp := w.topology.isPortUp(entry.Port, family); {
+	case isSourceLate || isLatePort(entry.Port):
+		return isUp
+	case !w.topology.isPortUp(entry.Backup, family) || !isLatePort(entry.Backup):
+		// The path on the backup port has been better than the late one.
+		isBackupBest := best != nil && w.topology.hasBackup(*entry, best.Port) && !w.table.lateInputs[0].mayLackCommit
+		return isUp && !isBackupBest
+	}
+	if w.hasLostPath(*entry, rowIndex) {
+		entry.Port, entry.Backup = entry.Backup, route.NoPort
+	}
+	return true
 }
 
 // updateFrozenEntry keeps the stale mark and the backup ports of a frozen entry current, because the cards act on those by themselves.
 func (w *worker) updateFrozenEntry(entry *route.Entry, result *rowDecision) {
-	if entry.Source == route.NoSource {
-		return
-	}
 	for index := range result.Candidates {
 		if path := &result.Candidates[index]; path.View.neighbor.source == entry.Source {
 			entry.Stale = path.IsStale

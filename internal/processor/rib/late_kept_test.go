@@ -46,7 +46,7 @@ func TestReplacedLatePathDoesNotReturn(t *testing.T) {
 
 		s.sessions[1].withdraw(t, prefixes...)
 		r.assertSent(0, 0)
-		assertEqual(t, "source before the late input", r.getSourceIndex(prefixes[0]), 1)
+		assertEqual(t, "port before the late input", r.fib.getEntries()[prefixes[0]].Port, route.FirstPort)
 
 		s.sessions[0].withdraw(t, prefixes...)
 		late.Finish()
@@ -55,21 +55,88 @@ func TestReplacedLatePathDoesNotReturn(t *testing.T) {
 	})
 }
 
+// promoteWithWorsenedLatePath returns after a takeover before which the late neighbor 0 has lost moved to neighbor 1.
+// It has withdrawn its path, or with isBackup has replaced it with a longer one.
+func (r *testRouter) promoteWithWorsenedLatePath(t *testing.T, s *testStandby, moved route.Prefix, isBackup bool) *LateInput {
+	if isBackup {
+		r.sessions[0].announce(t, makePath(0, 5), moved)
+	} else {
+		r.sessions[0].withdraw(t, moved)
+	}
+	return r.promoteWithLateInput(s, 0)
+}
+
+func TestWithdrawalDoesNotAwaitAnAbsentLatePath(t *testing.T) {
+	prefixes := makePrefixes(0, 1)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		defer r.promoteWithWorsenedLatePath(t, s, prefixes[0], false).Finish()
+		r.assertSent(0, 0)
+		s.sessions[1].withdraw(t, prefixes...)
+		r.assertSent(0, 1)
+		assertEqual(t, "source", r.getSourceIndex(prefixes[0]), -1)
+	})
+}
+
+func TestExpiryDoesNotSelectAReplacedLatePath(t *testing.T) {
+	prefixes := makePrefixes(0, 1)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		late := r.promoteWithWorsenedLatePath(t, s, prefixes[0], true)
+		s.neighbors[1].MarkStale(route.IPv4)
+		s.neighbors[1].MarkExpired(route.IPv4)
+		s.neighbors[1].SweepStale(route.IPv4)
+		r.assertSent(0, 1)
+
+		s.sessions[0].announce(t, makePath(0, 5), prefixes...)
+		late.Finish()
+		r.assertSent(1, 1)
+	})
+}
+
+func TestThirdPathDoesNotReplaceALateBackup(t *testing.T) {
+	prefixes := makePrefixes(0, 1)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		defer r.promoteWithWorsenedLatePath(t, s, prefixes[0], true).Finish()
+		s.sessions[1].withdraw(t, prefixes...)
+		for _, pathLength := range []int{7, 8} {
+			waitUntilIdle()
+			s.sessions[2].announce(t, makePath(2, pathLength), prefixes...)
+		}
+		waitUntilIdle()
+		assertEqual(t, "port", r.fib.getEntries()[prefixes[0]].Port, route.FirstPort)
+	})
+}
+
 func TestAbandonedLateInputKeepsOnlyItsOwnEntries(t *testing.T) {
 	prefixes := makePrefixes(0, 1)
 	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
 		moved, added := prefixes[0], makePrefixes(100, 1)[0]
 		r.announce(0, added)
-		r.sessions[0].withdraw(t, moved)
-		late := r.promoteWithLateInput(s, 0)
+		late := r.promoteWithWorsenedLatePath(t, s, moved, true)
 		s.sessions[1].withdraw(t, moved)
-		assertEqual(t, "source of the frozen prefix", r.getSourceIndex(moved), 1)
+		r.assertSent(0, 0)
+		assertEqual(t, "port of the frozen prefix", r.fib.getEntries()[moved].Port, route.FirstPort)
 
 		late.Abandon()
-		assertEqual(t, "source of the released prefix", r.getSourceIndex(moved), 0)
+		r.assertSent(0, 1)
+		assertEqual(t, "source of the released prefix", r.getSourceIndex(moved), -1)
 		assertEqual(t, "source of the entry without a path", r.getSourceIndex(added), 0)
 		late.Finish()
 		assertEqual(t, "its source after the sweep", r.getSourceIndex(added), -1)
+	})
+}
+
+func TestPrefixesOfLostInputAreReleasedWhenResent(t *testing.T) {
+	prefixes := makePrefixes(0, 2)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		resent, withdrawn := prefixes[0], prefixes[1]
+		r.sessions[0].withdraw(t, prefixes...)
+		s.neighbors[0].MarkStale(route.IPv4)
+		late := r.promoteWithLateInput(s, 0)
+		defer late.Finish()
+		s.sessions[0].announce(t, makePath(0, 1), resent)
+		late.FinishExcept(route.NewFamilySet(route.IPv4))
+		assertEqual(t, "source of the resent prefix", r.getSourceIndex(resent), 0)
+		assertEqual(t, "source of the withdrawn prefix", r.getSourceIndex(withdrawn), 1)
 	})
 }
 

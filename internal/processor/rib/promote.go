@@ -35,6 +35,9 @@ type Promotion struct {
 	LateInputs []*LateInput
 	// UnconfirmedChanges accompany LateInputs. They are the FIB changes that the standby has read from the cards.
 	UnconfirmedChanges []route.Change
+	// MayLackCommit accompanies LateInputs. It is set if an earlier revision may have selected a mirrored
+	// entry, which then tells nothing about the paths of a late neighbor.
+	MayLackCommit bool
 	// FindConfig is called for each revision from a Watermark.Revision up to the current one.
 	FindConfig FindConfigFunc
 }

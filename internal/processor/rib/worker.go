@@ -254,8 +254,7 @@ func (w *worker) selectOpenItems() {
 		if distinctIndex == rowIndex || result.DependsOnPrefix {
 			w.decideRow(&result, distinctIndex, item.id)
 		}
-		if len(w.table.lateInputs) > 0 && w.isFrozen(item, &result, rowIndex) {
-			w.updateFrozenEntry(&item.state.entry, &result)
+		if len(w.table.lateInputs) > 0 && w.applyLateInputs(item, &result, rowIndex) {
 			continue // Its filter passes every path.
 		}
 		previous := item.state.entry

@@ -31,6 +31,9 @@ func (c *connection) runReader() {
 	} else {
 		c.reportFailure(err)
 	}
+	if relay, isTracked := c.relay.(interface{ EndImport() }); isTracked {
+		relay.EndImport()
+	}
 	_, _ = io.Copy(io.Discard, c.socket) // See deliverNotification. Any error ends the input.
 }
 

@@ -181,6 +181,17 @@ func (m *Model) AllowFlush(index int) {
 	m.leniencyTime = min(m.leniencyTime, s.doubtTime)
 }
 
+// AllowOmission records that the input of the neighbor's last connection may be lost with a late card. Selection may then
+// omit each of its paths until it is resent, but no earlier path may return, and no connection may end.
+func (m *Model) AllowOmission(index int) {
+	for prefix := range m.sources[index].prefixes {
+		h := &m.sources[index].prefixes[prefix]
+		if h.absentUntil = max(h.absentUntil, m.getTime()); h.isStale {
+			h.absentUntil = never
+		}
+	}
+}
+
 // MayFlush reports whether the effect of an AllowFlush can still appear.
 func (m *Model) MayFlush(index int) bool { return m.sources[index].doubtTime > m.settledTime }
 

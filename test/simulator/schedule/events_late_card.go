@@ -54,6 +54,11 @@ func (s *schedule) crashBesideLateCard() bool {
 		})
 	}, func() {
 		c.isIsolated, c.reconnectionTime = false, s.getTime()
+		for _, n := range s.neighbors {
+			if n.getCardSlot() == c.slot && !s.isSettled(n.changeTime) {
+				s.model.AllowOmission(n.index)
+			}
+		}
 		s.cardFaultEnds[c.slot], s.interferenceEnd = s.getTime()+interferenceTime, s.getTime()+interferenceTime
 		s.interferenceCount--
 		endDisturbance()
