@@ -38,3 +38,5 @@ If a whole table is resent with other attributes, a neighbor whose export reject
 
 **Tests.** `record/TestWithdrawalDuringRecoveryWithoutTables`, `router/TestRouteFirstResentWithNoExport`, `router/TestLowerPrefixLimitCountsMarkedEntries`,
 `fib.TestAnnotationsFollowTheirRoutes`, and the flags in `rib.TestRIBMatchesModel`.
+
+The 14 bits [have since become 62](bugs/short-fingerprint-hides-a-change.md).

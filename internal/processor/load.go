@@ -49,7 +49,7 @@ func (a *active) loadSnapshot(snapshot fib.Snapshot) error {
 
 // loadExpired withdraws or replaces the routes that the cards removed at a deadline.
 func (a *active) loadExpired(snapshot fib.Snapshot) error {
-	return loadBatches(a.rib.LoadExpired, snapshot.Expired, nil, func(route.Change) bool { return true })
+	return loadBatches(a.rib.LoadExpired, snapshot.Expired, fib.Annotations{}, func(route.Change) bool { return true })
 }
 
 func loadBatches(load func([]route.Change) error, changes fib.Changes, annotations fib.Annotations, matches func(route.Change) bool) error {

@@ -35,7 +35,8 @@ type chassis struct {
 
 type absentRelay struct{}
 
-func (absentRelay) SetInputDelay(time.Duration) {}
+func (absentRelay) SetInputDelay(time.Duration)         {}
+func (absentRelay) GetSentSequences() fib.SentSequences { return nil }
 func (absentRelay) Retain(fabric.Epoch, map[ConnectionID]uint64, ...ConnectionID) []RelayStatus {
 	return nil
 }

@@ -96,7 +96,7 @@ func (p *Programmer) listMissingChanges(card fib.Status) (snapshot fib.Snapshot,
 	snapshot = fib.Snapshot{Position: p.replica.GetStatus().Position, Directory: p.replica.GetDirectory()}
 	for _, batch := range batches {
 		snapshot.Routes = append(snapshot.Routes, batch.GetRoutes()...)
-		snapshot.Annotations = append(snapshot.Annotations, batch.GetAnnotations()...)
+		snapshot.Annotations = snapshot.Annotations.AppendAll(batch.GetAnnotations())
 	}
 	return snapshot, true
 }

@@ -10,15 +10,13 @@ import (
 
 const (
 	routeBatchHeaderSize = 8 + 8 + 4
-	fingerprintSize      = 8
 	// trailerSize is what follows the routes for each change.
-	trailerSize = fib.AnnotationSize + fingerprintSize
+	trailerSize = fib.AnnotationSize + fib.FingerprintSize
 )
 
 // RouteBatch is one step of the FIB stream as the cards and the standby get it:
 // its sequence, the table's digest after it, the size of its fib.Changes, those
-// changes, their fib.Annotations, and the attribute fingerprint of each, all big-endian. Only the
-// standby reads the fingerprints. A batch is immutable.
+// changes, and the two parts of their fib.Annotations, all big-endian. A batch is immutable.
 type RouteBatch []byte
 
 // NewRouteBatch encodes changes with sequence and digest 0.
@@ -29,7 +27,7 @@ func NewRouteBatch(changes []route.Change) RouteBatch {
 	}
 	binary.BigEndian.PutUint32(encoded[16:], uint32(len(encoded)-routeBatchHeaderSize))
 	for _, change := range changes {
-		encoded = fib.Changes(fib.Annotations(encoded).Append(change))
+		encoded = fib.AppendAnnotationWord(encoded, change)
 	}
 	for _, change := range changes {
 		encoded = binary.BigEndian.AppendUint64(encoded, change.Fingerprint)
@@ -68,7 +66,8 @@ func (b RouteBatch) GetRoutes() fib.Changes {
 // GetAnnotations returns those of GetRoutes.
 func (b RouteBatch) GetAnnotations() fib.Annotations {
 	trailer := b[b.getRoutesEnd():]
-	return fib.Annotations(trailer[:len(trailer)/trailerSize*fib.AnnotationSize])
+	wordsSize := len(trailer) / trailerSize * fib.AnnotationSize
+	return fib.Annotations{Words: trailer[:wordsSize], Fingerprints: trailer[wordsSize:]}
 }
 
 // ApplyTo changes the routes of replica outside the order of the stream.
@@ -79,15 +78,15 @@ func (b RouteBatch) ApplyTo(replica *fib.Replica) error {
 // AppendChanges appends the decoded changes, with their fingerprints, to changes.
 func (b RouteBatch) AppendChanges(changes []route.Change) ([]route.Change, error) {
 	start, annotations := len(changes), b.GetAnnotations()
-	fingerprints := b[b.getRoutesEnd()+len(annotations):]
+	fingerprints := annotations.Fingerprints
 	if err := b.GetRoutes().WalkAnnotated(annotations, func(change route.Change) { changes = append(changes, change) }); err != nil {
 		return nil, err
 	}
-	if count := len(changes) - start; len(fingerprints) != count*fingerprintSize {
+	if count := len(changes) - start; len(fingerprints) != count*fib.FingerprintSize {
 		return nil, fmt.Errorf("route batch has %d bytes of fingerprints for %d changes", len(fingerprints), count)
 	}
 	for index := range changes[start:] {
-		changes[start+index].Fingerprint = binary.BigEndian.Uint64(fingerprints[index*fingerprintSize:])
+		changes[start+index].Fingerprint = binary.BigEndian.Uint64(fingerprints[index*fib.FingerprintSize:])
 	}
 	return changes, nil
 }

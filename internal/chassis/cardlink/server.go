@@ -60,6 +60,8 @@ type Relay interface {
 	SetInputDelay(time.Duration)
 	// Retain applies Retention.InputOffsets and Unprotected, and returns the states of those connections.
 	Retain(epoch fabric.Epoch, inputOffsets map[ConnectionID]uint64, unprotected ...ConnectionID) []RelayStatus
+	// GetSentSequences is the argument of fib.Replica.StartChangeLog.
+	GetSentSequences() fib.SentSequences
 }
 
 // Server is a card's end of the control connection. It fences by epoch and
@@ -112,6 +114,7 @@ func NewServer(options ServerOptions) *Server {
 	server := &Server{options: options, portsChanged: wait.NewSignal(), changed: make(chan struct{})}
 	server.pdus = make(chan []byte, pduQueueCapacity)
 	server.ports.Store(new([]PortState))
+	options.Replica.StartChangeLog(options.Relay.GetSentSequences)
 	return server
 }
 

@@ -10,48 +10,78 @@ import (
 )
 
 // annotation is what a processor without tables must know about a route, and no lookup needs: its
-// route.EntryFlags in 2 bits, above route.ShortenFingerprint in 14. No digest covers it.
-type annotation uint16
+// route.EntryFlags in 2 bits, above route.StoredFingerprintBits of its fingerprint. No digest covers it.
+type annotation uint64
 
 const (
-	// AnnotationSize is the size of an encoded annotation.
-	AnnotationSize  = 2
-	fingerprintMask = 1<<route.ShortFingerprintBits - 1
+	// AnnotationSize is the size of an element of Annotations.Words.
+	AnnotationSize = 2
+	// FingerprintSize is the size of an element of Annotations.Fingerprints.
+	FingerprintSize = 8
+	fingerprintMask = 1<<route.StoredFingerprintBits - 1
 )
 
-// Annotations has a big-endian annotation for each of some Changes, or is empty.
+// Annotations has a big-endian element in each field for each of some Changes, or is empty.
 // An annotation without a fingerprint keeps the previous one, because neighbors keep that route.
-type Annotations []byte
+type Annotations struct {
+	// Words have the route.EntryFlags above route.ShortFingerprintBits of the fingerprint, which count only if Fingerprints is empty.
+	Words, Fingerprints []byte
+}
+
+// AppendAnnotationWord appends the element of Annotations.Words for change.
+func AppendAnnotationWord(words []byte, change route.Change) []byte {
+	short := uint16(route.TruncateFingerprint(change.Fingerprint, route.ShortFingerprintBits))
+	return binary.BigEndian.AppendUint16(words, uint16(change.Entry.Flags)<<route.ShortFingerprintBits|short)
+}
 
 // Append returns the sequence extended by the annotation of change.
 func (a Annotations) Append(change route.Change) Annotations {
-	flags := uint16(change.Entry.Flags) << route.ShortFingerprintBits
-	return binary.BigEndian.AppendUint16(a, flags|route.ShortenFingerprint(change.Fingerprint))
+	return Annotations{AppendAnnotationWord(a.Words, change), binary.BigEndian.AppendUint64(a.Fingerprints, change.Fingerprint)}
+}
+
+// AppendAll returns the sequence extended by other.
+func (a Annotations) AppendAll(other Annotations) Annotations {
+	return Annotations{append(a.Words, other.Words...), append(a.Fingerprints, other.Fingerprints...)}
 }
 
 // get returns 0 for an index beyond the end.
-func (a Annotations) get(index int) annotation {
-	if (index+1)*AnnotationSize > len(a) {
+func (a *Annotations) get(index int) annotation {
+	if (index+1)*AnnotationSize > len(a.Words) {
 		return 0
 	}
-	return annotation(binary.BigEndian.Uint16(a[index*AnnotationSize:]))
+	word := uint64(binary.BigEndian.Uint16(a.Words[index*AnnotationSize:]))
+	fingerprint := word % (1 << route.ShortFingerprintBits)
+	if (index+1)*FingerprintSize <= len(a.Fingerprints) {
+		whole := binary.BigEndian.Uint64(a.Fingerprints[index*FingerprintSize:])
+		fingerprint = route.TruncateFingerprint(whole, route.StoredFingerprintBits)
+	}
+	return annotation(word>>route.ShortFingerprintBits<<route.StoredFingerprintBits | fingerprint)
 }
+
+func (a annotation) getFlags() route.EntryFlags {
+	return route.EntryFlags(a >> route.StoredFingerprintBits)
+}
+func (a annotation) getFingerprint() uint64 { return uint64(a & fingerprintMask) }
 
 func (a Annotations) checkCount(changeCount int) error {
-	if len(a) > 0 && len(a) != changeCount*AnnotationSize {
-		return fmt.Errorf("%d route changes have %d bytes of annotations, expected %d", changeCount, len(a), changeCount*AnnotationSize)
+	switch {
+	case len(a.Words) > 0 && len(a.Words) != changeCount*AnnotationSize:
+		return fmt.Errorf("%d changes have %d bytes of annotations, expected %d", changeCount, len(a.Words), changeCount*AnnotationSize)
+	case len(a.Fingerprints) > 0 && len(a.Fingerprints)*AnnotationSize != len(a.Words)*FingerprintSize:
+		return fmt.Errorf("%d annotations have %d bytes of fingerprints", len(a.Words)/AnnotationSize, len(a.Fingerprints))
+	default:
+		return nil
 	}
-	return nil
 }
 
-// WalkAnnotated is Walk with the flags and the short fingerprint of each change.
+// WalkAnnotated is Walk with the flags of each change, and the part of its fingerprint that the cards keep.
 func (c Changes) WalkAnnotated(annotations Annotations, visit func(route.Change)) error {
 	count := 0
 	err := c.walkValues(func(prefix route.Prefix, value uint64) {
-		entry, encoded := unpackEntry(value), annotations.get(count)
-		entry.Flags = route.EntryFlags(encoded >> route.ShortFingerprintBits)
+		entry, decoded := unpackEntry(value), annotations.get(count)
+		entry.Flags = decoded.getFlags()
 		count++
-		visit(route.Change{Prefix: prefix, Entry: entry, Fingerprint: uint64(encoded & fingerprintMask)})
+		visit(route.Change{Prefix: prefix, Entry: entry, Fingerprint: decoded.getFingerprint()})
 	})
 	return cmp.Or(err, annotations.checkCount(count))
 }
@@ -82,7 +112,7 @@ func (t *Table) walkAnnotations(visit func([]annotation)) {
 func (t *Table) appendAnnotations(encoded Annotations) Annotations {
 	t.walkAnnotations(func(annotations []annotation) {
 		for _, stored := range annotations {
-			encoded = binary.BigEndian.AppendUint16(encoded, uint16(stored))
+			encoded = encoded.Append(route.Change{Entry: route.Entry{Flags: stored.getFlags()}, Fingerprint: stored.getFingerprint()})
 		}
 	})
 	return encoded
@@ -101,15 +131,16 @@ func (a *arena) getSlotAnnotations(offset uint32) []annotation {
 
 func (a *arena) annotate(wordOffset uint32, added annotation) {
 	stored := &a.getAnnotations(wordOffset)[0]
-	if added&fingerprintMask == 0 {
+	if added.getFingerprint() == 0 {
 		added |= *stored & fingerprintMask
 	}
+	a.hasNewFingerprint = route.HasOtherAttributes(stored.getFingerprint(), added.getFingerprint())
 	*stored = added
 }
 
 // getAnnotationMemory returns the memory of count annotations from offset, for a prefetch.
 func (a *arena) getAnnotationMemory(offset uint32, count int) []uint32 {
-	return unsafe.Slice((*uint32)(unsafe.Pointer(&a.getAnnotations(offset &^ 1)[0])), (count+1)/2)
+	return unsafe.Slice((*uint32)(unsafe.Pointer(&a.getAnnotations(offset)[0])), 2*count)
 }
 
 // moveAnnotations gives the node at to those of the node at from, which lacks the slot of rank or has only that one more.

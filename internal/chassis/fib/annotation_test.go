@@ -42,7 +42,7 @@ func TestAnnotationsFollowTheirRoutes(t *testing.T) {
 			if random.IntN(4) > round/50 { // The table grows and then empties.
 				change.Entry = route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort}
 				change.Entry.Flags = route.EntryFlags(random.IntN(4))
-				change.Fingerprint = random.Uint64N(3) * random.Uint64N(1<<12)
+				change.Fingerprint = random.Uint64N(3) * random.Uint64N(1<<(route.StoredFingerprintBits-1))
 			}
 			changes, annotations = changes.Append(change), annotations.Append(change)
 			if change.Fingerprint == 0 {
@@ -69,8 +69,26 @@ func TestAnnotationsOfAnotherLengthAreRefused(t *testing.T) {
 	change := route.Change{Entry: route.Entry{Source: route.FirstNeighborSource, Port: route.FirstPort}}
 	changes := EncodeChanges([]route.Change{change, change})
 	for _, size := range []int{1, 2, 3, 5, 6} {
-		if NewReplica().ApplyAnnotatedRoutes(changes, make(Annotations, size)) == nil {
+		if NewReplica().ApplyAnnotatedRoutes(changes, Annotations{Words: make([]byte, size)}) == nil {
 			t.Errorf("two changes were accepted with %d bytes of annotations", size)
 		}
+		if NewReplica().ApplyAnnotatedRoutes(changes, Annotations{make([]byte, 2*AnnotationSize), make([]byte, size)}) == nil {
+			t.Errorf("two changes were accepted with %d bytes of fingerprints", size)
+		}
+	}
+}
+
+func TestSnapshotWithoutFingerprintsGivesShortOnes(t *testing.T) {
+	const fingerprint = 0x1234_5678_9abc_def0
+	replica := NewReplica()
+	applyAnnotatedChanges(t, replica, route.Change{Entry: loggedEntry, Fingerprint: fingerprint})
+	snapshot := replica.TakeSnapshot()
+	snapshot.Annotations.Fingerprints = nil
+	if err := replica.Restore(snapshot); err != nil {
+		t.Fatal(err)
+	}
+	stored := readAnnotatedRoutes(t, replica)[route.Prefix{}].Fingerprint
+	if route.HasOtherAttributes(stored, fingerprint) || !route.HasOtherAttributes(stored, fingerprint+1) {
+		t.Errorf("the stored fingerprint is %#x, expected the low bits of %#x", stored, fingerprint)
 	}
 }

@@ -18,6 +18,8 @@ type arena struct {
 	index atomic.Pointer[chunkIndex]
 	// annotations is parallel to the chunks, and no lookup reads it.
 	annotations []*[wordsPerChunk]annotation
+	// hasNewFingerprint is set if the last call of annotate has replaced a known fingerprint with another.
+	hasNewFingerprint bool
 	// end is the offset of the first word that was never allocated.
 	end  int
 	free freeLists

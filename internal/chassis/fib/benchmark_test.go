@@ -27,7 +27,9 @@ type layout interface {
 type compactLayout struct{ *fib.Replica }
 
 func (l compactLayout) apply(changes []route.Change) {
-	batch := fib.Batch{Routes: fib.EncodeChanges(changes), Annotations: make(fib.Annotations, 0, len(changes)*fib.AnnotationSize)}
+	batch := fib.Batch{Routes: fib.EncodeChanges(changes)}
+	batch.Annotations.Words = make([]byte, 0, len(changes)*fib.AnnotationSize)
+	batch.Annotations.Fingerprints = make([]byte, 0, len(changes)*fib.FingerprintSize)
 	for _, change := range changes {
 		change.Fingerprint = 1
 		batch.Annotations = batch.Annotations.Append(change)

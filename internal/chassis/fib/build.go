@@ -20,7 +20,7 @@ type tableBuilder struct {
 func buildAnnotatedTable(snapshot *Snapshot) (*Table, error) {
 	table, err := buildTable(snapshot.Routes)
 	err = cmp.Or(err, snapshot.Annotations.checkCount(table.countRoutes()))
-	if err != nil || len(snapshot.Annotations) == 0 {
+	if err != nil || len(snapshot.Annotations.Words) == 0 {
 		return table, err
 	}
 	index := 0

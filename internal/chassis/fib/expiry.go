@@ -12,7 +12,7 @@ import (
 func (r *Replica) StartRecoveryDeadlines(deadline time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.expiryLog.dropOldRecords()
+	r.expiryLog.dropOldRecords(r.logExpired)
 	r.startIGPDeadline(deadline)
 	for source, neighbor := range r.directory.Neighbors {
 		for family, state := range neighbor.Families {

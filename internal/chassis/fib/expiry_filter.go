@@ -224,7 +224,7 @@ func (r *Replica) publishFilter(filter *expiryFilter) {
 // BorrowForwardingSnapshot is BorrowSnapshot with the routes as lookups see them.
 func (r *Replica) BorrowForwardingSnapshot(use func(Snapshot) error) error {
 	return r.BorrowSnapshot(func(snapshot Snapshot) error {
-		snapshot.Annotations = nil
+		snapshot.Annotations = Annotations{}
 		if snapshot.filter != nil {
 			visible := snapshot.Routes[:0]
 			_ = snapshot.Routes.Walk(func(change route.Change) { // Prefixes that come from the table are well formed.

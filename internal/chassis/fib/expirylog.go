@@ -62,12 +62,13 @@ func (l *expiryLog) dropReplacements(advertisedSequence uint64) {
 	}
 }
 
-// dropOldRecords must be called only while a processor is connected, or at its loss.
-func (l *expiryLog) dropOldRecords() {
-	isOld := func(record expiryRecord) bool { return time.Since(record.startTime) > expiryLogRetention }
-	if len(*l) > 0 && isOld((*l)[0]) {
-		*l = slices.DeleteFunc(*l, isOld)
+// dropOldRecords must be called only while a processor is connected, or at its loss. It passes each of them to keep.
+func (l *expiryLog) dropOldRecords(keep func(expiryRecord)) {
+	count := 0
+	for ; count < len(*l) && time.Since((*l)[count].startTime) > expiryLogRetention; count++ {
+		keep((*l)[count])
 	}
+	*l = slices.Delete(*l, 0, count)
 }
 
 // restartRetention gives a new processor the whole expiryLogRetention.

@@ -3,6 +3,8 @@ package fib
 import (
 	"fmt"
 	"slices"
+
+	"nsfr/internal/wire/route"
 )
 
 // ReplicaState is what the successor of a card needs besides a snapshot and the later batches.
@@ -10,7 +12,7 @@ type ReplicaState struct {
 	status     Status
 	directory  Directory
 	expiryLog  expiryLog
-	removalLog removalLog
+	changeLogs [route.FamilyCount]changeLog
 }
 
 // Export shares memory with the replica, which must not change while the result is in use.
@@ -18,13 +20,20 @@ func (r *Replica) Export() ReplicaState {
 	status := r.GetStatus()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return ReplicaState{status: status, directory: r.directory, expiryLog: slices.Clip(r.expiryLog), removalLog: r.removalLog}
+	state := ReplicaState{status: status, directory: r.directory, expiryLog: slices.Clip(r.expiryLog)}
+	if r.changeLogs != nil {
+		state.changeLogs = *r.changeLogs
+	}
+	return state
 }
 
 // Import fails unless the replica has the routes and records of the exported one.
 func (r *Replica) Import(state *ReplicaState) error {
 	r.mutex.Lock()
-	r.directory, r.expiryLog, r.removalLog = state.directory.clone(), state.expiryLog, state.removalLog
+	r.directory, r.expiryLog = state.directory.clone(), state.expiryLog
+	if r.changeLogs != nil {
+		r.setChangeLogs(state.changeLogs)
+	}
 	r.changeCount, r.expiredCount, r.nextHopChangeCount =
 		state.status.ChangeCount, state.status.ExpiredCount, state.status.NextHopChangeCount
 	r.mutex.Unlock()

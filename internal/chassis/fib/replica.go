@@ -102,10 +102,12 @@ type Replica struct {
 	changeCount        uint64
 	expiredCount       uint64
 	expiryLog          expiryLog
-	removalLog         removalLog
-	releaser           collector.Releaser
-	neighborPorts      map[netip.Addr]route.PortID
-	basePorts          map[route.PortID]route.PortID
+	// changeLogs and getSentSequences are nil before StartChangeLog.
+	changeLogs       *[route.FamilyCount]changeLog
+	getSentSequences func() SentSequences
+	releaser         collector.Releaser
+	neighborPorts    map[netip.Addr]route.PortID
+	basePorts        map[route.PortID]route.PortID
 	// expired is the working memory of newExpiryTest.
 	expired expiredEntries
 }
@@ -248,7 +250,7 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 	if batch.Ports != nil || batch.Histories != nil {
 		r.directory.setHistories(batch.Histories)
 	}
-	r.expiryLog.dropOldRecords()
+	r.expiryLog.dropOldRecords(r.logExpired)
 	if batch.AdvertisedSequence != 0 {
 		r.expiryLog.dropReplacements(batch.AdvertisedSequence)
 	}
@@ -275,7 +277,9 @@ func (r *Replica) Apply(position Position, batch Batch) error {
 }
 
 // ApplyRoutes changes routes outside the order of the stream. A Rebase follows.
-func (r *Replica) ApplyRoutes(changes Changes) error { return r.ApplyAnnotatedRoutes(changes, nil) }
+func (r *Replica) ApplyRoutes(changes Changes) error {
+	return r.ApplyAnnotatedRoutes(changes, Annotations{})
+}
 
 // ListExpired returns the value of Snapshot.Expired.
 func (r *Replica) ListExpired() Changes {
@@ -296,20 +300,21 @@ func (r *Replica) updateNeighbor(update NeighborUpdate) {
 	r.directory.Neighbors[update.Source] = update.State.keepEarlierDeadlines(r.directory.Neighbors[update.Source])
 }
 
-// applyChanges logs each entry that loses its source, if isExpired is true for it, and
-// each removal of a stale one, unless its mark is that of a recovery.
+// applyChanges adds to the expiryLog each entry that loses its source, if isExpired is true for it, and each removal
+// of a stale one, unless its mark is that of a recovery. The changeLogs get the other routes that are replaced.
 func (r *Replica) applyChanges(changes Changes, annotations Annotations, isExpired func(route.Family, route.Entry) bool) error {
 	expired, hasRecoveryMark := expiryRecord{sequence: r.position.Sequence}, r.newRecoveryMarkTest()
+	var replaced [route.FamilyCount]Changes
 	err := r.table.applyChanges(changes, annotations, func(prefix route.Prefix, previous, value uint64) {
 		entry, next := unpackEntry(previous), unpackEntry(value)
 		switch {
-		case previous == 0 || entry.Source == next.Source:
+		case previous == 0 || entry.Source == next.Source && !r.table.arena.hasNewFingerprint:
 		case value == 0 && (entry.Stale && !hasRecoveryMark(prefix.Family, entry.Source) || isExpired(prefix.Family, entry)):
 			expired.removals = expired.removals.appendValue(prefix, 0)
-		case value != 0 && isExpired(prefix.Family, entry):
+		case value != 0 && entry.Source != next.Source && isExpired(prefix.Family, entry):
 			expired.replacements = expired.replacements.appendValue(prefix, 0)
-		case value == 0 && !entry.IsIGPRoute():
-			r.removalLog.addRemoval(removal{prefix, entry.Source, r.position.GetNext()})
+		case r.changeLogs != nil && !entry.IsIGPRoute():
+			replaced[prefix.Family] = replaced[prefix.Family].appendValue(prefix, previous)
 		}
 		if entry.Source != next.Source || entry.Port != next.Port {
 			r.changeCount++
@@ -319,6 +324,7 @@ func (r *Replica) applyChanges(changes Changes, annotations Annotations, isExpir
 		}
 	})
 	r.expiryLog.addRecord(expired)
+	r.logChanges(r.position.GetNext(), replaced)
 	if r.table.arena.isFragmented() {
 		r.replaceTable(r.table.compact())
 		r.releaser.AddGarbage(collector.MinReleaseSize)

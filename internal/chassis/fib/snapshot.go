@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -18,12 +19,14 @@ const (
 	// maxSnapshotSize allows about 100 million IPv4 routes.
 	maxSnapshotSize    = 1 << 30
 	snapshotHeaderSize = 12
+	fingerprintsField  = "Fingerprints"
 )
 
 // Snapshot is the whole state of a replica at one position.
 //
 // Its encoding is three big-endian 32-bit numbers (version, metadata size,
-// routes size), the metadata (package binarycodec), Routes, Records and Annotations.
+// routes size), the metadata (package binarycodec), Routes, Records and Annotations.Words.
+// Annotations.Fingerprints is the last field of the metadata, which a reader may skip.
 type Snapshot struct {
 	Position  Position  `json:"position"`
 	Directory Directory `json:"directory"`
@@ -36,7 +39,7 @@ type Snapshot struct {
 	RecordDigest uint64  `json:"record_digest,omitempty"`
 	// RecordsSize is the length of Records in the encoding. WriteTo sets it.
 	RecordsSize int `json:"records_size,omitempty"`
-	// Annotations belong to Routes. WriteTo sets AnnotationsSize to their length.
+	// Annotations belong to Routes. WriteTo sets AnnotationsSize to the length of their Words.
 	Annotations     Annotations `json:"-"`
 	AnnotationsSize int         `json:"annotations_size,omitempty"`
 	// RouteCounts and digest are set by CountRoutes.
@@ -91,7 +94,7 @@ func (r *Replica) BorrowSnapshot(use func(Snapshot) error) error {
 func (t *Table) countRoutes() int { return t.counts[route.IPv4] + t.counts[route.IPv6] }
 
 func (r *Replica) getSnapshotBufferSize() int {
-	return r.getRoutesSize() + r.table.countRoutes()*AnnotationSize
+	return r.getRoutesSize() + r.table.countRoutes()*(AnnotationSize+FingerprintSize)
 }
 
 func (r *Replica) getRoutesSize() int {
@@ -101,7 +104,9 @@ func (r *Replica) getRoutesSize() int {
 // encodeSnapshot returns a snapshot whose routes are in buffer. The caller holds mutex.
 func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
 	routesSize := r.getRoutesSize()
-	routes, annotations := Changes(buffer[:0:routesSize]), r.table.appendAnnotations(buffer[routesSize:routesSize])
+	wordsEnd := routesSize + r.table.countRoutes()*AnnotationSize
+	routes := Changes(buffer[:0:routesSize])
+	annotations := r.table.appendAnnotations(Annotations{buffer[routesSize:routesSize:wordsEnd], buffer[wordsEnd:wordsEnd]})
 	for _, family := range route.Families {
 		r.table.walkValues(family, func(prefix route.Prefix, value uint64) { routes = routes.appendValue(prefix, value) })
 	}
@@ -113,18 +118,16 @@ func (r *Replica) encodeSnapshot(buffer []byte) Snapshot {
 
 // WriteTo implements io.WriterTo.
 func (s Snapshot) WriteTo(writer io.Writer) (int64, error) {
-	s.RecordsSize, s.AnnotationsSize = len(s.Records), len(s.Annotations)
-	metadata := binarycodec.Append(nil, s)
+	s.RecordsSize, s.AnnotationsSize = len(s.Records), len(s.Annotations.Words)
+	metadata, fingerprints := binarycodec.Append(nil, s), s.Annotations.Fingerprints
+	if len(fingerprints) > 0 {
+		metadata = binarycodec.AppendFieldHeader(metadata, fingerprintsField, len(fingerprints))
+	}
 	header := binary.BigEndian.AppendUint32(nil, snapshotVersion)
-	header = binary.BigEndian.AppendUint32(header, uint32(len(metadata)))
+	header = binary.BigEndian.AppendUint32(header, uint32(len(metadata)+len(fingerprints)))
 	header = binary.BigEndian.AppendUint32(header, uint32(len(s.Routes)))
-	buffers := net.Buffers{header, metadata, s.Routes}
-	if len(s.Records) > 0 {
-		buffers = append(buffers, s.Records)
-	}
-	if len(s.Annotations) > 0 {
-		buffers = append(buffers, s.Annotations)
-	}
+	buffers := net.Buffers{header, metadata, fingerprints, s.Routes, s.Records, s.Annotations.Words}
+	buffers = slices.DeleteFunc(buffers, func(part []byte) bool { return len(part) == 0 })
 	return buffers.WriteTo(writer)
 }
 
@@ -142,14 +145,17 @@ func ReadSnapshot(reader io.Reader) (Snapshot, error) {
 	if size > maxSnapshotSize {
 		return Snapshot{}, fmt.Errorf("FIB snapshot has %d bytes, the limit is %d", size, maxSnapshotSize)
 	}
-	// Deadlines are relative, so reading the routes first would postpone them.
-	metadata := make([]byte, metadataSize)
-	if _, err := io.ReadFull(reader, metadata); err != nil {
+	// Deadlines are relative, so reading the fingerprints or the routes first would postpone them.
+	metadata, fingerprintsSize, err := binarycodec.ReadFieldsBefore(reader, int(metadataSize), fingerprintsField)
+	if err != nil {
 		return Snapshot{}, fmt.Errorf("read FIB snapshot metadata of %d bytes: %w", metadataSize, err)
 	}
 	snapshot, err := binarycodec.Decode[Snapshot](metadata)
 	if err != nil {
 		return Snapshot{}, fmt.Errorf("decode FIB snapshot metadata: %w", err)
+	}
+	if snapshot.Annotations.Fingerprints, err = readSection(reader, "fingerprints", fingerprintsSize); err != nil {
+		return Snapshot{}, err
 	}
 	snapshot.Routes = make(Changes, size-metadataSize)
 	if _, err := io.ReadFull(reader, snapshot.Routes); err != nil {
@@ -157,7 +163,7 @@ func ReadSnapshot(reader io.Reader) (Snapshot, error) {
 	}
 	snapshot.Records, err = readSection(reader, "records", snapshot.RecordsSize)
 	if err == nil {
-		snapshot.Annotations, err = readSection(reader, "annotations", snapshot.AnnotationsSize)
+		snapshot.Annotations.Words, err = readSection(reader, "annotations", snapshot.AnnotationsSize)
 	}
 	if err != nil {
 		return Snapshot{}, err

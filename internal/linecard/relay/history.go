@@ -33,6 +33,9 @@ type neighborHistory struct {
 	// established is the latest established connection, or nil after its end. mayRestart outlasts it.
 	established *connection `handover:"-"`
 	mayRestart  bool
+	// lacksGracefulRestart describes the same connection, and endTime is when it has ended.
+	lacksGracefulRestart bool
+	endTime              time.Time
 	// retainingNeighbor is set from a reset by the card that makes the neighbor retain routes, until the next establishment.
 	retainingNeighbor *retainingNeighbor
 	// hasNeighborEndedSession is that of cardlink.Inspection.
@@ -72,7 +75,7 @@ func (h *neighborHistory) recordEstablishment(c *connection, mayRestart bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.established, h.mayRestart, h.hasNeighborEndedSession = c, mayRestart, false
-	h.retainingNeighbor = nil
+	h.retainingNeighbor, h.lacksGracefulRestart = nil, !c.parameters.GracefulRestart
 	h.cancelDials()
 	h.dialContext, h.cancelDials = context.WithCancel(context.Background())
 }
@@ -105,7 +108,7 @@ func (h *neighborHistory) recordEnd(c *connection) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.established == c {
-		h.established = nil
+		h.established, h.endTime = nil, time.Now()
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"iter"
+	"maps"
 	"net"
 	"net/netip"
 	"sync"
@@ -13,6 +15,7 @@ import (
 
 	"nsfr/internal/chassis/cardlink"
 	"nsfr/internal/chassis/fabric"
+	"nsfr/internal/chassis/fib"
 	"nsfr/internal/chassis/withdrawallog"
 	"nsfr/internal/platform/tcp"
 	"nsfr/internal/wire/bgp"
@@ -24,6 +27,8 @@ const (
 	minReadTimeout = 90 * time.Second
 	// maxUnreadSize exceeds the largest send and receive buffers of a default kernel together.
 	maxUnreadSize = 64 << 20
+	// maxRestartTime is the longest for which a neighbor retains the routes of a connection (RFC 4724 section 3).
+	maxRestartTime = 4095 * time.Second
 )
 
 // withdrawalHistory holds the withdrawals that a neighbor with graceful restart may not have read. It outlives
@@ -203,10 +208,27 @@ func (c *connection) recordEndOfInput(err error) {
 }
 
 // ListRemovalsFunc has the signature of fib.Replica.ListRemovals.
-type ListRemovalsFunc func(family route.Family, afterSequence uint64, exceptEpoch fabric.Epoch, receiver netip.Addr) []route.Prefix
+type ListRemovalsFunc func(family route.Family, afterSequence uint64, exceptEpoch fabric.Epoch, receiver netip.Addr) iter.Seq[route.Prefix]
 
 // SetRemovalSource gives the relay the removals of the card's FIB. It precedes Serve.
 func (r *Relay) SetRemovalSource(listRemovals ListRemovalsFunc) { r.listRemovals = listRemovals }
+
+// GetSentSequences returns withdrawalHistory.sentSequences for each neighbor that would retain its routes in a restart, or may be doing so.
+func (r *Relay) GetSentSequences() fib.SentSequences {
+	r.mutex.Lock()
+	histories := maps.Clone(r.histories)
+	r.mutex.Unlock()
+	sequences := fib.SentSequences{}
+	for neighbor, h := range histories {
+		h.mutex.Lock()
+		mayHoldRoutes := !h.lacksGracefulRestart && (h.established != nil || time.Since(h.endTime) < maxRestartTime)
+		h.mutex.Unlock()
+		if mayHoldRoutes {
+			sequences[neighbor], _ = h.withdrawals.getSentSequences(fabric.Epoch{})
+		}
+	}
+	return sequences
+}
 
 // encodeRemovals returns withdrawallog.Unread.Removed for the processor of epoch.
 func (r *Relay) encodeRemovals(c *connection, epoch fabric.Epoch) (nlri [route.FamilyCount][]byte) {
@@ -215,7 +237,7 @@ func (r *Relay) encodeRemovals(c *connection, epoch fabric.Epoch) (nlri [route.F
 		return nlri
 	}
 	for _, family := range route.Families {
-		for _, prefix := range r.listRemovals(family, sequences[family], epoch, c.neighbor.Address) {
+		for prefix := range r.listRemovals(family, sequences[family], epoch, c.neighbor.Address) {
 			nlri[family] = bgp.AppendPrefix(nlri[family], prefix)
 		}
 	}

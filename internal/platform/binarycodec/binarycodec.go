@@ -300,6 +300,8 @@ type structField struct {
 
 type structFields []structField
 
+const tagSize = 2
+
 func (f *format) newStructCodec(t reflect.Type) *codec {
 	var fields structFields
 	for index := range t.NumField() {
@@ -307,7 +309,7 @@ func (f *format) newStructCodec(t reflect.Type) *codec {
 		if f.isState && !IsStateField(field) || !f.isState && (field.Tag.Get("json") == "-" || !field.IsExported() && !field.Anonymous) {
 			continue
 		}
-		tag := uint16(crc32.ChecksumIEEE([]byte(field.Name)))
+		tag := getFieldTag(field.Name)
 		if fields.find(tag) >= 0 {
 			panic(fmt.Sprintf("field %s of %s has the same hash as another one", field.Name, t))
 		}
@@ -315,6 +317,8 @@ func (f *format) newStructCodec(t reflect.Type) *codec {
 	}
 	return &codec{fields.encode, fields.decode}
 }
+
+func getFieldTag(name string) uint16 { return uint16(crc32.ChecksumIEEE([]byte(name))) }
 
 func (f structFields) find(tag uint16) int {
 	return slices.IndexFunc(f, func(field structField) bool { return field.tag == tag })
@@ -330,7 +334,6 @@ func (f structFields) encode(buffer []byte, value reflect.Value) []byte {
 }
 
 func (f structFields) decode(data []byte, value reflect.Value) (err error) {
-	const tagSize = 2
 	for len(data) > 0 && err == nil {
 		if len(data) < tagSize {
 			return errMalformed

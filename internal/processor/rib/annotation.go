@@ -1,13 +1,15 @@
 package rib
 
 import (
+	"unsafe"
+
 	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/processor/rib/intern"
 	"nsfr/internal/wire/route"
 )
 
-// The cards keep the route.EntryFlags and a short fingerprint of each entry. A processor
+// The cards keep the route.EntryFlags and the fingerprint of each entry. A processor
 // without tables learns from them what it would otherwise have to guess.
 
 // guessedEntryFlags are those of an entry that has moved to its backup port.
@@ -28,12 +30,22 @@ func (w *worker) getEntryFlags(selected, installed route.Entry, candidateCount i
 	}
 }
 
+// wordsPerFingerprint is the number of elements of table.loadedFingerprints for one prefix.
+const wordsPerFingerprint = 4
+
 // loadFingerprint needs the selection lock.
 func (t *table) loadFingerprint(id uint32, fingerprint uint64) {
-	if missingCount := int(t.index.GetIDLimit()) - len(t.loadedFingerprints); int(id) >= len(t.loadedFingerprints) {
+	if missingCount := wordsPerFingerprint*int(t.index.GetIDLimit()) - len(t.loadedFingerprints); t.findLoadedFingerprint(id) == nil {
 		t.loadedFingerprints = append(t.loadedFingerprints, make([]uint16, missingCount)...)
 	}
-	t.loadedFingerprints[id] = route.ShortenFingerprint(fingerprint)
+	*t.findLoadedFingerprint(id) = fingerprint
+}
+
+func (t *table) findLoadedFingerprint(id uint32) *uint64 {
+	if wordsPerFingerprint*int(id) >= len(t.loadedFingerprints) {
+		return nil
+	}
+	return (*uint64)(unsafe.Pointer(&t.loadedFingerprints[wordsPerFingerprint*id]))
 }
 
 // compareWithLoadedEntry returns further flags for the route of a prefix that was pinned
@@ -66,6 +78,6 @@ func (t *table) hasChangedPath(id, attributeID uint32, records *intern.View) boo
 
 // differsFromLoadedEntry reports false for an entry that was loaded without a fingerprint.
 func (t *table) differsFromLoadedEntry(id uint32, fingerprint uint64) bool {
-	return int(id) < len(t.loadedFingerprints) && t.loadedFingerprints[id] != 0 &&
-		t.loadedFingerprints[id] != route.ShortenFingerprint(fingerprint)
+	loaded := t.findLoadedFingerprint(id)
+	return loaded != nil && route.HasOtherAttributes(*loaded, fingerprint)
 }

@@ -6,6 +6,8 @@ import (
 	"nsfr/internal/wire/route"
 )
 
+const noExportCommunity = 0xffffff01
+
 // switchOverWith is switchOver with an edit of each entry that is read back.
 func (r *testRouter) switchOverWith(edit func(*route.Change)) {
 	installed := r.beginSwitchover()
@@ -22,12 +24,12 @@ func (r *testRouter) switchOverWithOtherPaths() {
 	r.switchOverWith(func(change *route.Change) { change.Entry.Flags |= route.HasOtherPath })
 }
 
-// switchOverWithFingerprints is switchOver with the short fingerprints that the cards keep.
+// switchOverWithFingerprints is switchOver with the fingerprints that the cards keep.
 func (r *testRouter) switchOverWithFingerprints() {
 	fingerprints := map[route.Prefix]uint64{}
 	for _, batch := range r.fib.getBatches() {
 		for _, change := range batch {
-			fingerprints[change.Prefix] = uint64(route.ShortenFingerprint(change.Fingerprint))
+			fingerprints[change.Prefix] = route.TruncateFingerprint(change.Fingerprint, route.StoredFingerprintBits)
 		}
 	}
 	r.switchOverWith(func(change *route.Change) { change.Fingerprint = fingerprints[change.Prefix] })
@@ -58,14 +60,44 @@ func TestOnlyWithdrawalsThatMayHaveAReplacementAreHeld(t *testing.T) {
 
 func TestResentRouteIsWithdrawnOnlyIfItsRejectionIsNew(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, r *testRouter) {
-		const noExport = 0xffffff01
 		r.SetSettings(nonstopSettings)
 		prefixes, private := makePrefixes(0, 2), makePath(0, 1)
-		private.communities = []uint32{noExport}
+		private.communities = []uint32{noExportCommunity}
 		r.announce(0, prefixes[0])
 		r.sessions[0].announce(t, private, prefixes[1])
 		waitUntilIdle()
 		r.switchOverWithFingerprints()
+		r.sessions[0].announce(t, private, prefixes...)
+		r.assertSent(0, 1)
+	})
+}
+
+func TestResentRouteDiffersInAnyBitOfItsFingerprint(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.SetSettings(nonstopSettings)
+		prefixes, private := makePrefixes(0, 1), makePath(0, 1)
+		private.communities = []uint32{noExportCommunity}
+		r.sessions[0].announce(t, private, prefixes...)
+		waitUntilIdle()
+		fingerprint := route.TruncateFingerprint(r.fib.getBatches()[0][0].Fingerprint, route.StoredFingerprintBits)
+		r.announce(0, prefixes...)
+		waitUntilIdle()
+		r.switchOverWith(func(change *route.Change) { change.Fingerprint = fingerprint ^ 1<<(route.StoredFingerprintBits-1) })
+		r.sessions[0].announce(t, private, prefixes...)
+		r.assertSent(0, 1)
+	})
+}
+
+func TestUnsentWithdrawalOfAnUnresolvedEntryFollowsItsRoute(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, r *testRouter) {
+		r.SetSettings(nonstopSettings)
+		prefixes, private := makePrefixes(0, 1), makePath(0, 1)
+		private.communities = []uint32{noExportCommunity}
+		r.sessions[0].announce(t, private, prefixes...)
+		waitUntilIdle()
+		r.switchOverWithFingerprints()
+		r.repeatWithdrawals(0, prefixes...)
+		r.assertSent(0, 0)
 		r.sessions[0].announce(t, private, prefixes...)
 		r.assertSent(0, 1)
 	})

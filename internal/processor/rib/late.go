@@ -189,7 +189,9 @@ func (l *LateInput) mayChange(w *worker, item *selectionItem, result *rowDecisio
 // applyLateInputs reports whether the item must keep its route. Otherwise it follows result, from which the outdated paths are removed.
 func (w *worker) applyLateInputs(item *selectionItem, result *rowDecision, rowIndex int) (isFrozen bool) {
 	t := w.table
-	w.omitLatePaths(result, func(late *LateInput) bool { return late.omitted[t.family].Has(item.id) && !late.isSuperseded(w, rowIndex) })
+	w.omitLatePaths(result, func(late *LateInput) bool {
+		return late.omitted[t.family].Has(item.id) && !late.isSuperseded(w, rowIndex)
+	})
 	if !slices.ContainsFunc(t.lateInputs, func(late *LateInput) bool { return late.mayChange(w, item, result, rowIndex) }) {
 		return false
 	}

@@ -48,12 +48,24 @@ const (
 	HasGuessedSource
 )
 
-// ShortFingerprintBits is the size of the fingerprint that the cards keep.
-const ShortFingerprintBits = 14
+const (
+	// StoredFingerprintBits is the size of the fingerprint that the cards keep.
+	StoredFingerprintBits = 62
+	// ShortFingerprintBits is the size of its part in an encoded annotation, which is all that a snapshot without fingerprints has.
+	ShortFingerprintBits = 14
+)
 
-// ShortenFingerprint returns 0 only for 0, and leaves a short fingerprint as it is.
-func ShortenFingerprint(fingerprint uint64) uint16 {
-	return uint16(max(fingerprint%(1<<ShortFingerprintBits), min(fingerprint, 1)))
+// TruncateFingerprint returns the low bitCount bits of fingerprint, and 0 only for 0.
+func TruncateFingerprint(fingerprint uint64, bitCount int) uint64 {
+	return max(fingerprint%(1<<bitCount), min(fingerprint, 1))
+}
+
+// HasOtherAttributes reports whether fingerprint is known to differ from stored, which the cards have kept and which may be 0 or short.
+func HasOtherAttributes(stored, fingerprint uint64) bool {
+	if stored < 1<<ShortFingerprintBits {
+		return stored != 0 && stored != TruncateFingerprint(fingerprint, ShortFingerprintBits)
+	}
+	return stored != TruncateFingerprint(fingerprint, StoredFingerprintBits)
 }
 
 // Change installs Entry for Prefix. The zero Entry removes the prefix.

@@ -30,6 +30,8 @@ type earlierRoutes struct {
 	// share, and additions join earlier before the next chunk.
 	sharedAdditions []*presumedPrefixes
 	additions       bitset.Set
+	// unresolvedRepeats holds the prefixes of repeatState.repeats that had an entry but no known route. They join additions with one.
+	unresolvedRepeats bitset.Set
 	// hasStaleRoutes is set until the End-of-RIB that makes the neighbor delete the routes of earlier connections.
 	hasStaleRoutes bool
 	// isAbsent is set if the neighbor has no connection. Its stream then has only a neighbor and parameters.
@@ -129,7 +131,7 @@ func (out *adjRIBOut) replaceMember(previous *adjRIBOut, rules *exportRules) {
 	}
 	out.earlier, out.unconfirmed, out.hasStaleRoutes = previous.earlier, previous.unconfirmed, true
 	out.earlier.AddSet(&previous.advertised)
-	out.presumedRules, out.pendingCopy = previous.presumedRules, previous.pendingCopy
+	out.presumedRules, out.pendingCopy, out.unresolvedRepeats = previous.presumedRules, previous.pendingCopy, previous.unresolvedRepeats
 
 	previous.enterGroup(rules)
 	out.enterGroup(rules)

@@ -95,6 +95,7 @@ func (t *Table) publishRoutes(routes []Route, firstSequence, sequence uint64) {
 		t.hold.observeRoute(published)
 	}
 	t.recordReplacedRoutes(replaced)
+	t.resolveRepeats(routes)
 	for _, group := range t.groups {
 		group.addRoutes(routes, comparisons, since)
 	}

@@ -55,10 +55,6 @@ func (s *Stream) RepeatWithdrawals(unread withdrawallog.Unread) {
 
 // filterRemovals returns the prefixes of nlri, a part of withdrawallog.Unread.Removed, that the neighbor's rules may have passed.
 func (out *adjRIBOut) filterRemovals(nlri []byte) (kept []byte) {
-	prefixes, err := bgp.DecodePrefixes(nil, out.table.family, nlri)
-	if err != nil {
-		return nil
-	}
 	var filters []prefixFilter
 	out.table.mutex.Lock()
 	if out.group != nil {
@@ -67,15 +63,33 @@ func (out *adjRIBOut) filterRemovals(nlri []byte) (kept []byte) {
 		}
 	}
 	out.table.mutex.Unlock()
-	for _, prefix := range prefixes {
-		for index := range filters {
-			if filters[index].mayPassPrefix(prefix) {
-				kept = bgp.AppendPrefix(kept, prefix)
-				break
+	const partSize = 64 << 10 // The prefixes of a whole table would take 6 times the memory of nlri.
+	for len(nlri) > 0 {
+		var prefixes []route.Prefix
+		prefixes, nlri = cutPrefixes(out.table.family, nlri, partSize)
+		for _, prefix := range prefixes {
+			for index := range filters {
+				if filters[index].mayPassPrefix(prefix) {
+					kept = bgp.AppendPrefix(kept, prefix)
+					break
+				}
 			}
 		}
 	}
 	return kept
+}
+
+// cutPrefixes decodes about size bytes of nlri. Both results are empty if those are malformed.
+func cutPrefixes(family route.Family, nlri []byte, size int) (prefixes []route.Prefix, rest []byte) {
+	end, count := 0, 0
+	for ; end < min(size, len(nlri)); count++ {
+		end += bgp.GetPrefixSize(nlri[end])
+	}
+	prefixes, err := bgp.DecodePrefixes(make([]route.Prefix, 0, count), family, nlri[:min(end, len(nlri))])
+	if err != nil {
+		return nil, nil
+	}
+	return prefixes, nlri[end:]
 }
 
 // takeRepeatTurn reports whether the next task repeats withdrawals. It needs Table.mutex.
@@ -110,19 +124,10 @@ func (x *streamExporter) repeatWithdrawals(out *adjRIBOut) error {
 }
 
 // takeRepeats removes about size bytes from out.repeats, or all of them if they are malformed.
-func (out *adjRIBOut) takeRepeats(size int) []route.Prefix {
+func (out *adjRIBOut) takeRepeats(size int) (prefixes []route.Prefix) {
 	out.table.mutex.Lock()
 	defer out.table.mutex.Unlock()
-	end, count := 0, 0
-	for ; end < min(size, len(out.repeats)); count++ {
-		end += bgp.GetPrefixSize(out.repeats[end])
-	}
-	prefixes, err := bgp.DecodePrefixes(make([]route.Prefix, 0, count), out.table.family, out.repeats[:min(end, len(out.repeats))])
-	if err != nil {
-		out.repeats = nil
-		return nil
-	}
-	out.repeats = out.repeats[end:]
+	prefixes, out.repeats = cutPrefixes(out.table.family, out.repeats, size)
 	return prefixes
 }
 
@@ -132,12 +137,13 @@ func (out *adjRIBOut) keepPrefixesWithoutRoute(prefixes []route.Prefix) []route.
 	t := out.table
 	type candidate struct {
 		prefixRoute
-		prefix route.Prefix
+		prefix   route.Prefix
+		hasEntry bool
 	}
 	candidates, kept := make([]candidate, 0, len(prefixes)), prefixes[:0]
 	for _, prefix := range prefixes {
 		if id, hasID := t.index.Find(prefix); hasID {
-			candidates = append(candidates, candidate{prefixRoute{id: id}, prefix})
+			candidates = append(candidates, candidate{prefixRoute{id: id}, prefix, t.locRIB.HasEntry(id)})
 		} else {
 			kept = append(kept, prefix)
 		}
@@ -153,13 +159,15 @@ func (out *adjRIBOut) keepPrefixesWithoutRoute(prefixes []route.Prefix) []route.
 	for index := range candidates {
 		if c := &candidates[index]; t.present.Has(c.id) {
 			c.attributeID = *t.attributeIDs.At(c.id)
+		} else if c.hasEntry {
+			out.unresolvedRepeats.Add(c.id)
 		}
 	}
 	t.mutex.Unlock()
 	comparer := newRouteComparer(t, nil, rules)
 	for _, c := range candidates {
 		switch {
-		case c.attributeID == 0 && t.locRIB.HasEntry(c.id):
+		case c.attributeID == 0 && c.hasEntry:
 		case c.attributeID != 0 && comparer.isExportedTo(c.id, c.attributeID, out.stream.neighbor.source):
 			out.earlier.Add(c.id)
 		default:
@@ -167,6 +175,18 @@ func (out *adjRIBOut) keepPrefixesWithoutRoute(prefixes []route.Prefix) []route.
 		}
 	}
 	return kept
+}
+
+// resolveRepeats is part of the publication of routes. It needs Table.mutex.
+func (t *Table) resolveRepeats(routes []Route) {
+	for member := range t.iterateMembers {
+		for index := 0; index < len(routes) && member.unresolvedRepeats.Len() > 0; index++ {
+			if published := &routes[index]; published.AttributeID != 0 && member.unresolvedRepeats.Has(published.ID) {
+				member.unresolvedRepeats.Remove(published.ID)
+				member.additions.Add(published.ID)
+			}
+		}
+	}
 }
 
 // isExportedTo is isExported for a route that receiver does not get if it is the source.
