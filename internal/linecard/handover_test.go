@@ -27,7 +27,8 @@ var componentFields = map[reflect.Type]string{
 	reflect.TypeFor[card](): `replica server relay node circuits view settings devices anchors ports availability portStates fastPath;
 		slot logger endpoint interfaces onEthernet kernelRoutesDue setStandbyTimeout startSuccessor stopFastPath lifetime
 		handoverMutex handedOver isSynchronized wakeup mutex applied`,
-	reflect.TypeFor[fastPath](): `plane engine links; loop heartbeats heartbeatLoop cutCards changed stopped nextBFDCycle isBFDCycleRequested`,
+	reflect.TypeFor[fastPath](): `plane engine links; loop heartbeats heartbeatLoop cutCards changed stopped nextBFDCycle
+		isBFDCycleRequested`,
 	reflect.TypeFor[circuits](): `byPort; mutex processorLostAt startTunnel`,
 	reflect.TypeFor[relay.Relay](): `rejectedCount neighbors histories connections ended listeners handoffs;
 		endpoint logger revocationCount inputClock isLiveElsewhere succession lastInputTime inputBandwidth listRemovals mutex term
