@@ -36,9 +36,9 @@ var componentFields = map[reflect.Type]string{
 	reflect.TypeFor[cardlink.Server](): `ports rejectedCount settings settingsDigest journal;
 		options portsChanged pdus portChangeTime isAttached sequence mutex epoch live changed current stream transfer hasCandidate
 		attachedEpoch expiryTimer filterTimer isExpiryOutdated pauses loss takeoverDeadline candidateDeadline releaser`,
-	reflect.TypeFor[fib.Replica](): `table directory records position changeCount expiredCount nextHopChangeCount expiryLog removalLog;
+	reflect.TypeFor[fib.Replica](): `table directory records position changeCount expiredCount nextHopChangeCount expiryLog changeLogs;
 		mutex published builtTable nextHops nextHopsChanged dynamic dynamicChanged releaser neighborPorts basePorts
-		expired`,
+		expired getSentSequences`,
 	reflect.TypeFor[dataplane.Plane](): `fabricConn dropCounts localPorts sockets deletedDevices devices neighbors;
 		options authenticator table forwarder monitor pdus mutex ports watched reachable dead socketDropCounts echoWriters ethernet
 		attachedHosts localAddresses isLocal`,

@@ -1,8 +1,6 @@
 package rib
 
 import (
-	"unsafe"
-
 	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/processor/rib/export"
 	"nsfr/internal/processor/rib/intern"
@@ -30,22 +28,12 @@ func (w *worker) getEntryFlags(selected, installed route.Entry, candidateCount i
 	}
 }
 
-// wordsPerFingerprint is the number of elements of table.loadedFingerprints for one prefix.
-const wordsPerFingerprint = 4
-
 // loadFingerprint needs the selection lock.
 func (t *table) loadFingerprint(id uint32, fingerprint uint64) {
-	if missingCount := wordsPerFingerprint*int(t.index.GetIDLimit()) - len(t.loadedFingerprints); t.findLoadedFingerprint(id) == nil {
-		t.loadedFingerprints = append(t.loadedFingerprints, make([]uint16, missingCount)...)
+	if missingCount := int(t.index.GetIDLimit()) - len(t.loadedFingerprints); int(id) >= len(t.loadedFingerprints) {
+		t.loadedFingerprints = append(t.loadedFingerprints, make([]uint64, missingCount)...)
 	}
-	*t.findLoadedFingerprint(id) = fingerprint
-}
-
-func (t *table) findLoadedFingerprint(id uint32) *uint64 {
-	if wordsPerFingerprint*int(id) >= len(t.loadedFingerprints) {
-		return nil
-	}
-	return (*uint64)(unsafe.Pointer(&t.loadedFingerprints[wordsPerFingerprint*id]))
+	t.loadedFingerprints[id] = fingerprint
 }
 
 // compareWithLoadedEntry returns further flags for the route of a prefix that was pinned
@@ -78,6 +66,5 @@ func (t *table) hasChangedPath(id, attributeID uint32, records *intern.View) boo
 
 // differsFromLoadedEntry reports false for an entry that was loaded without a fingerprint.
 func (t *table) differsFromLoadedEntry(id uint32, fingerprint uint64) bool {
-	loaded := t.findLoadedFingerprint(id)
-	return loaded != nil && route.HasOtherAttributes(*loaded, fingerprint)
+	return int(id) < len(t.loadedFingerprints) && route.HasOtherAttributes(t.loadedFingerprints[id], fingerprint)
 }

@@ -70,7 +70,7 @@ type table struct {
 	// lateInputs holds those that have suspect prefixes in this table.
 	lateInputs []*LateInput
 	// loadedFingerprints has those of LoadInstalled, by prefix ID, while any entry is unresolved.
-	loadedFingerprints []uint16
+	loadedFingerprints []uint64
 	// hasChangedImports is set by RestrictExport. The rules may then accept paths that the flags of a loaded entry omit.
 	hasChangedImports bool
 
