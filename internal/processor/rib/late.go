@@ -221,7 +221,7 @@ func (w *worker) omitLatePaths(result *rowDecision, matches func(*LateInput) boo
 	if len(paths) < len(result.Candidates) {
 		result.Candidates, result.ExcludedPort, result.DependsOnPrefix = paths, route.NoPort, true
 		result.best, result.backup = result.SelectBest(), nil
-		result.multipath = w.multipath.findSet(w.topology, result)
+		result.multipath, result.lacksSet = w.multipath.findSet(w.topology, result)
 	}
 }
 
