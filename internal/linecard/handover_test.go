@@ -31,6 +31,7 @@ var componentFields = map[reflect.Type]string{
 		isBFDCycleRequested`,
 	reflect.TypeFor[circuits](): `byPort; mutex processorLostAt startTunnel`,
 	reflect.TypeFor[relay.Relay](): `rejectedCount neighbors histories connections ended listeners handoffs;
+		startTime
 		endpoint logger revocationCount inputClock isLiveElsewhere succession lastInputTime inputBandwidth listRemovals mutex term
 		anchoredElsewhere changed held releaser`,
 	reflect.TypeFor[cardlink.Server](): `ports rejectedCount settings settingsDigest journal;

@@ -33,3 +33,17 @@ func TestCardReportsTheAgeOfAClose(t *testing.T) {
 		t.Errorf("the close has age %s, expected %s to %s", age, minAge, time.Since(closeTime))
 	}
 }
+
+func TestConnectionOfPreviousProcessHasEndedByTheCardsStart(t *testing.T) {
+	t.Parallel()
+	const minAge, unknownID = 50 * time.Millisecond, 12345
+	startTime := time.Now()
+	c := newTestCard(t)
+	time.Sleep(minAge)
+	request := cardlink.RelayRequest{Epoch: firstEpoch, Neighbor: c.neighbors[0].Address, Action: cardlink.RelayInspect, ID: unknownID}
+	status, err := cardlink.CallRelay(c.Context(), c.endpoints[firstEpoch.Holder()], fabric.CardMember(0), request)
+	c.check(err)
+	if status.CloseAge < minAge || status.CloseAge > time.Since(startTime) {
+		t.Errorf("the close has age %s, expected %s to %s", status.CloseAge, minAge, time.Since(startTime))
+	}
+}

@@ -124,6 +124,13 @@ func (h *neighborHistory) recordClose(id cardlink.ConnectionID) {
 	h.closes = append(h.closes[max(len(h.closes)+1-maxResetCount, 0):], connectionClose{id, time.Now()})
 }
 
+// hasHadConnection is false if no connection has been established since the card's start, or none that retains routes.
+func (h *neighborHistory) hasHadConnection() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.mayRestart || h.established != nil || len(h.closes)+len(h.resetIDs) > 0
+}
+
 func (h *neighborHistory) hasClose(id cardlink.ConnectionID) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -234,6 +241,9 @@ func (r *Relay) serveInspect(processorSide net.Conn, request cardlink.RelayReque
 		c.mutex.Unlock()
 	} else if request.ID != 0 && status.Inspection.State == cardlink.ConnectionClosed && !history.hasClose(request.ID) {
 		status.Inspection.State = cardlink.ConnectionUnknown
+		if !history.hasHadConnection() { // The connection has ended with the card's previous process.
+			status.CloseAge = time.Since(r.startTime)
+		}
 	}
 	_ = cardlink.AnswerRelayRequest(processorSide, status, nil) // The processor asks again.
 	return processorSide.Close()

@@ -82,6 +82,7 @@ func newTerm(epoch fabric.Epoch, isLive bool) *term {
 
 // Relay serves the BGP connections of a card. It is safe for concurrent use.
 type Relay struct {
+	startTime     time.Time
 	endpoint      *fabric.Endpoint
 	logger        *slog.Logger
 	rejectedCount atomic.Uint64
@@ -121,6 +122,7 @@ func New(endpoint *fabric.Endpoint, logger *slog.Logger) *Relay {
 	r := &Relay{
 		endpoint:       endpoint,
 		logger:         logger,
+		startTime:      time.Now(),
 		inputBandwidth: bandwidth.NewLimiter(),
 		term:           newTerm(fabric.Epoch{}, false),
 		changed:        make(chan struct{}),
