@@ -47,7 +47,7 @@ reflector had the same path and next hop. Up to 4,023 probes left by the wrong n
 | The cards keep an entry with a recursive next hop for 1 s | A full table takes longer to program, and an expired route would stay in use although a backup exists. Not built. |
 | Two sources in an entry | It needs no processor at the deadline, but an entry has no spare bits. Not built. |
 | A fresh copy always wins over a stale one | Every graceful restart of a reflector would move the table twice on each client, and a core router would send both moves on. Not built. |
-| **It wins in the last quarter of the grace period** | Chosen. A restart that ends in time costs nothing, and 30 s suffice for a full table. A record in the neighbor's log tells the standby. |
+| **It wins in the last quarter of the grace period** | Chosen. A restart that ends in time costs nothing, and 30 s suffice for a full table. A successor [derives it from the deadline](bugs/copy-lacks-imminent-expiry.md). |
 
 A copy must have the same port, and tie in every step before the neighbor address, so no packet moves. One with a longer CLUSTER_LIST does not count: both reflectors of a dead
 client would prefer each other's reflection, and then withdraw it. A client without a processor in that quarter still uses its backups from the deadline on.

@@ -8,7 +8,6 @@ import (
 
 	"nsfr/internal/chassis/fib"
 	"nsfr/internal/platform/wait"
-	"nsfr/internal/processor/replication"
 	"nsfr/internal/wire/route"
 )
 
@@ -42,8 +41,40 @@ func (n *neighbor) runSweep(family route.Family, sweep func()) {
 	}
 }
 
-// scheduleExpiryPreparation follows the start of a deadline. In the last quarter of the grace period, the stale routes of a loopback
+// getBackpressureDeadline returns the time from which the neighbor's input waits for no standby, or zero. Its stale routes
+// matter more than the protection of its session, so their replacements get the second half of the grace period in any case.
+func (n *neighbor) getBackpressureDeadline() time.Time {
+	deadline := wait.GetEarlierDeadline(n.getNextDeadline(route.IPv4), n.getNextDeadline(route.IPv6))
+	if deadline.IsZero() {
+		return deadline
+	}
+	return deadline.Add(-n.active.topology.Load().config.BGP.GracePeriod / 2)
+}
+
+// getExpiryPreparationTime returns the start of the last quarter of the grace period. From then on, the stale routes of a loopback
 // neighbor give way to their copies from other reflectors, so that their expiry moves no traffic (journal/reflected-copies.md).
+// A standby is not told, since that follows from the deadline.
+func (l *layout) getExpiryPreparationTime(deadline time.Time) time.Time {
+	return deadline.Add(-l.config.BGP.GracePeriod / 4)
+}
+
+// prepareInheritedExpiries precedes the promotion, which would otherwise return to the stale copies.
+func (a *active) prepareInheritedExpiries(current *layout, directory fib.Directory) {
+	for address, source := range current.sources {
+		entry := directory.Neighbors[source]
+		if entry.Address != address || !current.config.FindNeighbor(address).IsLoopback() {
+			continue
+		}
+		for _, family := range route.Families {
+			deadline := entry.Families[family].GetNextDeadline()
+			if !deadline.IsZero() && !time.Now().Before(current.getExpiryPreparationTime(deadline)) {
+				a.tables.routes[address].PrepareExpiry(family)
+			}
+		}
+	}
+}
+
+// scheduleExpiryPreparation follows the start of a deadline.
 func (n *neighbor) scheduleExpiryPreparation(family route.Family) {
 	deadline := n.getNextDeadline(family)
 	if deadline.IsZero() || n.active.ctx.Err() != nil {
@@ -53,12 +84,12 @@ func (n *neighbor) scheduleExpiryPreparation(family route.Family) {
 	if current.neighbors[n.address] != n || !current.config.FindNeighbor(n.address).IsLoopback() {
 		return
 	}
-	time.AfterFunc(time.Until(deadline)-current.config.BGP.GracePeriod/4, func() {
+	time.AfterFunc(time.Until(current.getExpiryPreparationTime(deadline)), func() {
 		switch {
 		case !n.getNextDeadline(family).Equal(deadline):
 			n.scheduleExpiryPreparation(family)
 		case n.active.ctx.Err() == nil && n.active.getNeighbors()[n.address] == n:
-			n.changePaths(replication.RecordPrepareExpiry, family, nil)
+			n.routes.PrepareExpiry(family)
 		}
 	})
 }

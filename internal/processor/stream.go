@@ -37,7 +37,7 @@ func (s *connectionStream) Import(updates []byte) error {
 			return rib.ErrClosed
 		}
 	}
-	s.neighbor.log.WaitForStandby(len(updates), s.closed)
+	s.neighbor.log.WaitForStandby(len(updates), s.closed, s.neighbor.getBackpressureDeadline)
 	err := s.importer.Import(updates)
 	if err != nil {
 		s.neighbor.log.RecordFailedInput(updates, err)

@@ -46,8 +46,9 @@ func (s *Sender) waitForMirror(getJournalUse func(after uint64) float64) {
 	}
 }
 
-// WaitForStandby precedes the import of size bytes. It returns early if cancelled is closed.
-func (l *Log) WaitForStandby(size int, cancelled <-chan struct{}) {
+// WaitForStandby precedes the import of size bytes. It returns early if cancelled is closed,
+// and at the result of getDeadline unless that is zero.
+func (l *Log) WaitForStandby(size int, cancelled <-chan struct{}, getDeadline func() time.Time) {
 	s := l.sender
 	for {
 		s.mutex.Lock()
@@ -57,6 +58,11 @@ func (l *Log) WaitForStandby(size int, cancelled <-chan struct{}) {
 		s.mutex.Unlock()
 		if timeout <= 0 {
 			return
+		}
+		if deadline := getDeadline(); !deadline.IsZero() {
+			if timeout = min(timeout, time.Until(deadline)); timeout <= 0 {
+				return
+			}
 		}
 		s.batchNeeded.Notify()
 		select {

@@ -29,7 +29,7 @@ func startColdActive(t *testing.T) *coldActive {
 func (a *coldActive) importBytes(size int) {
 	a.input.Offset += uint64(size)
 	a.log.RecordInput(make([]byte, size), a.input)
-	a.log.WaitForStandby(bulkInputSize, nil)
+	a.log.WaitForStandby(bulkInputSize, nil, getNoDeadline)
 }
 
 func TestStandbyReturnsWithNewTablesAfterASaturatedColdStart(t *testing.T) {

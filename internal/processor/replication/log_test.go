@@ -299,7 +299,7 @@ func TestImportWaitsForTheStandbyOnlyUntilTheTimeout(t *testing.T) {
 		importFor := func(size int) time.Duration {
 			startTime := time.Now()
 			for range size / readSize {
-				a.log.WaitForStandby(readSize, nil)
+				a.log.WaitForStandby(readSize, nil, getNoDeadline)
 				a.input.Offset += readSize
 				a.log.RecordInput(make([]byte, readSize), a.input)
 			}
@@ -393,7 +393,7 @@ func TestCopyWaitsOnlyForHiddenPathsAndForATransferAfterATakeover(t *testing.T) 
 				t.Errorf("%s the batch has %d candidates, expected %d", situation, count, expectedCount)
 			}
 		}
-		a.log.WaitForStandby(bulkInputSize, nil)
+		a.log.WaitForStandby(bulkInputSize, nil, getNoDeadline)
 		check("during an ordinary transfer", 1)
 		a.log.SetRouteState(RoutesAdopted)
 		time.Sleep(2 * transferPause)

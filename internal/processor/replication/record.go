@@ -40,7 +40,6 @@ const (
 	RecordClearAdvertisedStale
 	RecordPublishStaleMarks
 	RecordPublishRecoveryMarks
-	RecordPrepareExpiry
 )
 
 // Record is an element of a neighbor's log that its input does not show.
@@ -75,14 +74,12 @@ func (r Record) applyTo(routes *rib.Neighbor) {
 		routes.PublishStaleMarks(r.Family)
 	case RecordPublishRecoveryMarks:
 		routes.PublishRecoveryMarks(r.Family)
-	case RecordPrepareExpiry:
-		routes.PrepareExpiry(r.Family)
 	case recordConfirm, recordEstablish, recordClose:
 	}
 }
 
 func (r Record) validate() error {
-	if r.Kind < recordConfirm || r.Kind > RecordPrepareExpiry || r.Family >= route.FamilyCount ||
+	if r.Kind < recordConfirm || r.Kind > RecordPublishRecoveryMarks || r.Family >= route.FamilyCount ||
 		(r.Kind == recordConfirm) != (r.Connection != nil) {
 		return fmt.Errorf("record %+v is malformed", r)
 	}

@@ -20,7 +20,7 @@ func TestTransferWaitsForRoundInsteadOfOverflowing(t *testing.T) {
 		importInput := func(size int) (waited time.Duration) {
 			startTime := time.Now()
 			for range size / readSize {
-				a.log.WaitForStandby(readSize, nil)
+				a.log.WaitForStandby(readSize, nil, getNoDeadline)
 				a.input.Offset += readSize
 				a.log.RecordInput(make([]byte, readSize), a.input)
 			}
@@ -53,7 +53,7 @@ func TestProgressOfARoundDelaysATransferOnlyUntilItsTimeout(t *testing.T) {
 		}
 		startTime := time.Now()
 		for range maxLogBacklog / readSize {
-			a.log.WaitForStandby(readSize, nil)
+			a.log.WaitForStandby(readSize, nil, getNoDeadline)
 			a.input.Offset += readSize
 			a.log.RecordInput(make([]byte, readSize), a.input)
 		}
@@ -82,7 +82,7 @@ func TestTransferWaitsForALongBatchWhileTheStandbyReportsProgress(t *testing.T) 
 		time.AfterFunc(batchDuration, func() { _ = a.feed.takeLogs(&batch{through: a.sequence}) })
 		startTime := time.Now()
 		for range (maxLogBacklog/2 + highWaterMark) / readSize {
-			a.log.WaitForStandby(readSize, nil)
+			a.log.WaitForStandby(readSize, nil, getNoDeadline)
 			a.input.Offset += readSize
 			a.log.RecordInput(make([]byte, readSize), a.input)
 		}
@@ -144,7 +144,7 @@ func TestOverflowBeforeTheFirstBatchDelaysNoCopy(t *testing.T) {
 	a := newTestActive(t.Context(), t)
 	a.connect()
 	a.receive(encodeRandomUpdate(rand.New(rand.NewPCG(1, 1))))
-	a.log.WaitForStandby(maxLogBacklog, nil)
+	a.log.WaitForStandby(maxLogBacklog, nil, getNoDeadline)
 	a.input.Offset += maxLogBacklog
 	a.log.RecordInput(make([]byte, maxLogBacklog), a.input)
 	if count := len(a.takeBatch(t, a.sequence).candidates); count != 1 {
@@ -168,7 +168,7 @@ func TestTransferDoesNotOverflowBehindALargeBatch(t *testing.T) {
 			a.feed.wakeImports()
 		})
 		for range highWaterMark / readSize {
-			a.log.WaitForStandby(readSize, nil)
+			a.log.WaitForStandby(readSize, nil, getNoDeadline)
 			a.input.Offset += readSize
 			a.log.RecordInput(make([]byte, readSize), a.input)
 		}
@@ -203,3 +203,5 @@ func TestRoundStaysOpenForALogWithAnUninstalledRecord(t *testing.T) {
 		}
 	})
 }
+
+func getNoDeadline() (none time.Time) { return none }
