@@ -22,3 +22,4 @@ The standby's own removal of records, its wait for a configured cache and the RI
 A standby now always connects for the records, also without a cache.
 
 **Tests.** `router/TestCacheRemovalPrecedesPolicy`, `rpki.TestRemovedCacheLeavesTheRoutesOnlyWithItsRevision` and the simulator's event `commit-rpki-cache`.
+With the records dropped ahead of the commit again, 1 of 600 seeds of that event fails.

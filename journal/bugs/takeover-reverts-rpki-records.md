@@ -22,6 +22,7 @@ The connection for the records now also ends when another process has replaced t
 
 **Tests.** `router/TestSwitchoverRevertsRPKIRecords`, `router/TestTakeoverRestoresInvalidRoute`, `rpki.TestStandbyIsReadyOnlyWithTheRecordsOfTheRoutes` and the
 simulator's event `change-rpki-records`. The first two stop the standby until the routes are withdrawn, which now takes 5 s. The third checks both sides of that limit.
+With the 500 ms restored and readiness ignoring the records, 11 of 600 seeds of that event fail.
 
 ## Open: a processor that was down
 
