@@ -36,6 +36,8 @@ type Client struct {
 	chassis   config.Chassis
 	token     string
 	transport *http.Transport
+	// uploadTransport, unless nil, carries the PUT requests, whose receiver may stop reading while its disk is slow.
+	uploadTransport *http.Transport
 	// gatewayHost is set in a remote client, and stateDirectory in a result of OpenClient.
 	gatewayHost, stateDirectory string
 	// readTimeout is 0 unless SetReadTimeout was called.
@@ -48,11 +50,19 @@ func NewClient(chassis config.Chassis, credentials fabric.Credentials) (*Client,
 	if err != nil {
 		return nil, err
 	}
-	transport := newTransport(tlsConfig)
+	client := &Client{chassis: chassis, token: credentials.Token, transport: newTransport(tlsConfig)}
 	if chassis.HasMachines() {
-		transport.DialContext = dialMachine
+		client.transport.DialContext, client.uploadTransport = dialMachine, newTransport(tlsConfig)
+		client.uploadTransport.DisableKeepAlives = true
 	}
-	return &Client{chassis: chassis, token: credentials.Token, transport: transport}, nil
+	return client, nil
+}
+
+func (c *Client) selectTransport(request *http.Request) *http.Transport {
+	if request.Method == http.MethodPut && c.uploadTransport != nil {
+		return c.uploadTransport
+	}
+	return c.transport
 }
 
 // dialMachine returns a connection that fails if the machine at address loses power, which closes none.

@@ -188,7 +188,7 @@ func (c *Client) Forward(member fabric.Member, request *http.Request) (*http.Res
 	if !member.IsProcessor() || request.Method == http.MethodGet {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.selectTransport(request).RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("%s does not answer: %w", member, err)
 	}

@@ -14,14 +14,14 @@ func (c *Client) SetReadTimeout(timeout time.Duration) { c.readTimeout = timeout
 
 func (c *Client) roundTrip(request *http.Request) (*http.Response, error) {
 	if c.readTimeout <= 0 {
-		return c.transport.RoundTrip(request)
+		return c.selectTransport(request).RoundTrip(request)
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	timer := time.AfterFunc(c.readTimeout, func() {
 		cancel(fmt.Errorf("no data for %s: %w", c.readTimeout, context.DeadlineExceeded))
 	})
 	defer timer.Stop()
-	response, err := c.transport.RoundTrip(request.WithContext(ctx))
+	response, err := c.selectTransport(request).RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		cancel(err)
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"nsfr/internal/chassis/fabric"
@@ -25,10 +26,12 @@ type Health struct {
 	// UnprotectedCount counts the established sessions that a takeover would interrupt, with nonstop routing.
 	UnprotectedCount int  `json:"unprotected_count"`
 	IsRecovering     bool `json:"is_recovering"`
-	// LastFailureTime is that of the last unplanned switchover or crash of a processor.
-	LastFailureTime     time.Time `json:"last_failure_time,omitzero"`
-	UnsynchronizedCards []int     `json:"unsynchronized_cards"`
-	PrefixCount         int       `json:"prefix_count"`
+	// LastFailureTime is that of the last unplanned switchover.
+	LastFailureTime time.Time `json:"last_failure_time,omitzero"`
+	// LastCrashTime is that of the last crash report of a processor, or the zero time. It is nil if the router cannot say.
+	LastCrashTime       *time.Time `json:"last_crash_time,omitempty"`
+	UnsynchronizedCards []int      `json:"unsynchronized_cards"`
+	PrefixCount         int        `json:"prefix_count"`
 	// AdjacencyCount counts the neighbors in the router's own LSPs, which merge parallel links.
 	AdjacencyCount int `json:"adjacency_count"`
 	// UpCircuitCount is that of ISISDatabase.
@@ -67,8 +70,8 @@ func (c *Client) GetHealth(ctx context.Context) (Health, error) {
 	}
 	health := summarizeHealth(&redundancy, &summary)
 	health.Version, health.UpCircuitCount = process.Version, database.UpCircuitCount
-	if crashTime := c.findLastProcessorCrash(ctx); crashTime.After(health.LastFailureTime) {
-		health.LastFailureTime = crashTime
+	if redundancy.StandbySynchronized { // Any other standby may not answer.
+		health.LastCrashTime = c.findLastProcessorCrash(ctx)
 	}
 	for _, lsp := range database.LSPs {
 		health.AdjacencyCount += len(lsp.Neighbors)
@@ -76,16 +79,21 @@ func (c *Client) GetHealth(ctx context.Context) (Health, error) {
 	return health, errors.Join(processError, summaryError, isisError)
 }
 
-// findLastProcessorCrash returns the zero time if no report is readable.
-func (c *Client) findLastProcessorCrash(ctx context.Context) time.Time {
-	reports, _ := c.collectCrashes(ctx, c.ListMembers()[:fabric.ProcessorCount]) // A failed disk shows in Health.Ready.
+// findLastProcessorCrash returns Health.LastCrashTime.
+func (c *Client) findLastProcessorCrash(ctx context.Context) *time.Time {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout/4)
+	defer cancel()
+	reports, err := c.collectCrashes(ctx, c.ListMembers()[:fabric.ProcessorCount])
+	isUnreachable := func(report crashreport.Report) bool { return report.Cause == crashreport.CauseUnreachable }
+	if err != nil || slices.ContainsFunc(reports, isUnreachable) {
+		return nil
+	}
 	for _, report := range reports {
-		member, err := fabric.ParseMember(report.Process)
-		if err == nil && member.IsProcessor() && report.Cause != crashreport.CauseUnreachable {
-			return report.Time
+		if member, err := fabric.ParseMember(report.Process); err == nil && member.IsProcessor() {
+			return &report.Time
 		}
 	}
-	return time.Time{}
+	return new(time.Time)
 }
 
 func summarizeHealth(redundancy *Redundancy, summary *BGPSummary) Health {

@@ -100,25 +100,26 @@ func (v *validator) checkMaintenance() {
 // KeepDrain gives text, whose config is candidate, the drains of committed that candidate has the targets for. It returns nil if
 // there are none, or if text has a drain key of its own. A file that knows nothing of a maintenance thus does not end it.
 func KeepDrain(text []byte, candidate, committed *Router) ([]byte, error) {
-	removed := candidate.findUnknownTargets(committed.Drain)
-	kept := committed.Drain.Change(Drain{Ports: listNewNames(removed.Ports, candidate, committed)}, removed)
+	renamed := committed.Drain
+	renamed.Ports = nil
+	for _, name := range committed.Drain.Ports {
+		renamed.Ports = append(renamed.Ports, candidate.findNewName(committed.FindPort(name)))
+	}
+	kept := renamed.Change(Drain{}, candidate.findUnknownTargets(renamed))
 	if kept.IsZero() || HasDrainKey(text) {
 		return nil, nil
 	}
 	return ReplaceDrain(text, kept)
 }
 
-// listNewNames returns the names under which candidate has those of the ports of committed that it renames.
-func listNewNames(names []string, candidate, committed *Router) (newNames []string) {
-	for _, name := range names {
-		former := committed.FindPort(name)
-		for index := range candidate.Ports {
-			if port := &candidate.Ports[index]; port.hasLinkOf(former) && committed.FindPort(port.Name) == nil {
-				newNames = append(newNames, port.Name)
-			}
+// findNewName returns the name under which r has the link of former, a port of an earlier config, or else the name of former.
+func (r *Router) findNewName(former *Port) string {
+	if same := r.FindPort(former.Name); same == nil || !same.hasLinkOf(former) {
+		if index := slices.IndexFunc(r.Ports, func(port Port) bool { return port.hasLinkOf(former) }); index >= 0 {
+			return r.Ports[index].Name
 		}
 	}
-	return newNames
+	return former.Name
 }
 
 // hasLinkOf reports whether p is on the card and device of other, and shares a peer with it or, like other, has none.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"reflect"
 
 	"nsfr/internal/platform/yamlfile"
@@ -20,6 +21,12 @@ var mergeKeys = map[reflect.Type]string{
 // It does not validate the result. Errors call the change name.
 func Merge(committed []byte, name string, change []byte) (result *yamlfile.MergeResult, err error) {
 	text, err := rewriteText(committed, func(committed []byte) (_ []byte, err error) {
+		// The removal of a password would reveal the comments that Redact hides for their line.
+		if bytes.Contains(bytes.ToLower(change), []byte(passwordKey)) {
+			if committed, err = redactPasswordLines(committed); err != nil {
+				return nil, err
+			}
+		}
 		if result, err = yamlfile.Merge(committed, name, change, reflect.TypeFor[Router](), mergeKeys); err != nil {
 			return nil, err
 		}

@@ -160,3 +160,13 @@ func TestSettingThatEqualsItsDefaultIsAChange(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnExplicitNullCircuitIsRefused(t *testing.T) {
+	const text = "as: 1\nrouter_id: 192.0.2.1\nisis: {net: 49.0001.0000.0000.0001.00}\nports:\n" +
+		"  - name: a\n    ipv4: {address: 192.0.2.1, peer: 192.0.2.2}\n    isis:"
+	for value, isAccepted := range map[string]bool{"": true, " {}": true, " null": false, " ~": false} {
+		if _, err := Parse("config", []byte(text+value+"\n")); (err == nil) != isAccepted {
+			t.Errorf("isis:%s has the error %v, expected acceptance: %t", value, err, isAccepted)
+		}
+	}
+}

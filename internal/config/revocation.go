@@ -27,24 +27,16 @@ func (m Management) ListRevoked(earlier Management) []Token {
 	return slices.DeleteFunc(slices.Clone(earlier.Tokens), m.Authorizes)
 }
 
-// KeepRevocations returns text, whose settings are earlier, without the rights that committed has revoked. A token
-// that committed has replaced under the same name gets the new hash, so that its holder keeps access.
+// KeepRevocations returns text, whose settings are earlier, with the tokens of committed. Those that
+// only committed has must stay too, because they may have replaced the revoked ones.
 func KeepRevocations(text []byte, earlier, committed Management) ([]byte, error) {
 	var items []any
-	for _, token := range committed.ListRevoked(earlier) {
-		current, exists := committed.FindToken(token.SHA256)
-		if index := slices.IndexFunc(committed.Tokens, func(other Token) bool { return other.Name == token.Name }); !exists && index >= 0 {
-			current = committed.Tokens[index]
-			_, isUsed := earlier.FindToken(current.SHA256)
-			exists = !isUsed
-		}
-		if !exists {
+	for _, token := range earlier.Tokens {
+		if !slices.ContainsFunc(committed.Tokens, func(other Token) bool { return other.Name == token.Name }) {
 			items = append(items, map[string]any{"name": token.Name, "delete": true})
-			continue
 		}
-		if token.SHA256 = current.SHA256; current.Role == RoleRead {
-			token.Role = RoleRead
-		}
+	}
+	for _, token := range committed.Tokens {
 		items = append(items, token)
 	}
 	change, err := yamlfile.Marshal(map[string]any{"management": map[string]any{"tokens": items}})

@@ -82,10 +82,9 @@ func visitPasswords(root *yaml.Node, visit func(key, entry, value *yaml.Node)) {
 
 // redactNode reports whether it has changed anything below root.
 func redactNode(root *yaml.Node) bool {
-	aliasTargets, passwordLines := yamlfile.FindAliasTargets(root), map[int]bool{}
+	aliasTargets, passwordLines := yamlfile.FindAliasTargets(root), findPasswordLines(root)
 	var passwords []string
-	visitPasswords(root, func(key, entry, value *yaml.Node) {
-		passwordLines[key.Line], passwordLines[entry.Line], passwordLines[value.Line] = true, true, true
+	visitPasswords(root, func(_, _, value *yaml.Node) {
 		if value.Value != Redacted {
 			passwords = append(passwords, value.Value)
 		}
@@ -128,6 +127,26 @@ func RedactFormerPasswords(text []byte, candidate, committed *Router) ([]byte, e
 		redactComments(document.Root, former, nil)
 		return document.Rewrite()
 	})
+}
+
+// redactPasswordLines returns text without the comments that end the line of a password.
+func redactPasswordLines(text []byte) ([]byte, error) {
+	document, err := yamlfile.Parse("the committed file", text)
+	if err != nil {
+		return nil, err
+	}
+	if !redactComments(document.Root, nil, findPasswordLines(document.Root)) {
+		return text, nil
+	}
+	return document.Rewrite()
+}
+
+func findPasswordLines(root *yaml.Node) map[int]bool {
+	lines := map[int]bool{}
+	visitPasswords(root, func(key, entry, value *yaml.Node) {
+		lines[key.Line], lines[entry.Line], lines[value.Line] = true, true, true
+	})
+	return lines
 }
 
 // listPasswords returns a sorted set.

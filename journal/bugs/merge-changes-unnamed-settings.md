@@ -19,6 +19,7 @@ Another testing model then found three inputs that should have been refused, and
 - An item that repeated its key, as after a forgotten dash, renamed the existing item. The merge had removed the first key before its check (`TestMergeRefusesRepeatedItemKey`).
 - A repeated `<<` passed only in a merge (`TestMergeRefusesRepeatedMergeKey`).
 - `isis: null` on a port turned IS-IS on in a whole file, and off in a merge (`TestNullCircuitRunsNoISIS`). A committed revision keeps its meaning, with a warning.
+  A bare `isis:` still enables it: refusing that too, as 65015211 did, would have blocked the upgrade of such a router.
 
 **Option not taken.** Merging the decoded values would need no rule for shorthands, but loses the comments, and cannot tell `false` from an omitted field.
 

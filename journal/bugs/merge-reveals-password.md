@@ -11,4 +11,8 @@ only if it has a password of that same text.
 **Fix.** Both checks call `mayEndPassword`. A commit, merged or whole, that removes a password also redacts the comments that repeat it in the stored text.
 No output had shown them, so nothing visible is lost. Remembering former passwords for the output was the alternative, and would have stored more secrets.
 
-**Tests.** `TestMergeErrorOmitsPassword`, `TestMergeOfPasswordKeepsCommentRedacted`.
+A reviewing model then showed that the removal of a password revealed the comment at the end of its line. A merge that names a password now redacts those first.
+
+**Open.** If the operator's own file keeps a former password in a comment, the next commit of that file stores and shows it, since the router no longer knows that word.
+
+**Tests.** `TestRemovalOfPasswordKeepsLineCommentRedacted`, `TestMergeErrorOmitsPassword`, `TestMergeOfPasswordKeepsCommentRedacted`.

@@ -11,5 +11,6 @@ This also covers a dump in progress and the endpoint's watch of the settings. Po
 but covers only requests to the active one, and would race with the answer to a planned switchover. `config confirm` now retries under one request ID.
 
 **Cost.** A request body that a process does not read for 4 s fails too, if it exceeds the socket buffers. A commit then retries.
+The upload of an executable has no such timeout, since a slow disk stops its receiver. A reviewing model saw that by reading, and no test covers it.
 
 **Tests.** `TestCommitIsRetriedAfterPowerLossOfActive`, `TestEndpointAnswersAfterPowerLossOfActive`.

@@ -16,7 +16,7 @@
 - The endpoint asks both processors for each request with a known token, and takes the first answer. After 50 ms it also asks the cards: its copy is current
   if those that vote for its revision intersect every majority. So the cards stay reachable while both processors are dead.
 - A commit checks its token against the revision that it replaces.
-- A rollback gets the intersection of the earlier and the current rights. A replaced token keeps its new hash.
+- A rollback that would restore a revoked right keeps the current tokens.
 
 | Option | Why not |
 | --- | --- |
@@ -26,6 +26,10 @@
 
 **Cost.** One more request inside the router for each request with a named token, and 50 ms without processors. With no processor and fewer than 5 of 8 cards, or with
 outdated saved settings, named tokens get 503, and only the router's own works. The supervisor writes `management.json` at each commit.
+
+**Wrong guesses.** Reviewing models found two faults in 956788c6. Its rollback kept only the tokens of both revisions, so one across a rotation to a new name
+left none (`TestRollbackLeavesAnAdminToken`). And `fleet rollback` counted a token that stays revoked as a failure, which blocked every later rollout. It now records the router as
+rolled back, and reports the token once (`TestRolloutAfterRollbackOfRevocation`).
 
 **Left as it is.** The rollback of an unconfirmed commit restores its tokens. A pushed file that omits `management` would otherwise lock the operators out of
 a fleet for good, which `--confirmed` exists to prevent. That commit's acknowledgment says that the revocation is not final.

@@ -9,5 +9,6 @@
 | `fleet status` said `protected` with `nonstop_routing: false` | Such a router lists no unprotected session. | It is `unprotected`, with that reason. | `TestFleetStatusWithoutNonstopRouting` |
 
 The circuits are a second field, compared only if both readings have it. One field with a new meaning would have made a return to 00381d8b look like a loss.
+65015211 made that very mistake with the crashes, as a reviewing model showed: any old report failed the upgrade from 00381d8b (`TestFleetUpgradeAfterEarlierCrash`). They have their own field now.
 
-**Cost.** The health takes two more requests inside the router, and 1 s more while the standby is paused.
+**Cost.** The health takes two more requests inside the router, of at most 250 ms, while the standby is synchronized.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"nsfr/internal/api"
+	"nsfr/internal/config"
 	"nsfr/internal/platform/wait"
 )
 
@@ -181,34 +182,50 @@ func (c *Commit) Undo(ctx context.Context, router Target, origin string) error {
 	}
 	latest := history[len(history)-1].Revision
 	request := api.CommitRequest{RollbackTo: current.base}
-	if request.RestoreDrain, err = hasDrain(ctx, router); err != nil {
+	if request.RestoreDrain, err = hasAddedDrain(ctx, router, current.base); err != nil {
 		return err
 	}
-	var warnings []string
 	if current.isLatest(history) {
 		request.RequestID, request.ExpectedRevision = current.id+"-rollback", latest
 		request.Comment = fmt.Sprintf("fleet rollback to revision %d", current.base)
-		err = repeatChange(ctx, func(ctx context.Context) (api.CommitResult, error) {
-			result, err := router.Commit(ctx, request)
-			warnings = result.Warnings
-			return result, err
-		})
-	} else {
-		var diff api.DiffResult
-		if diff, err = router.DiffCommit(ctx, request); err == nil && len(diff.Changes) > 0 {
-			err = fmt.Errorf("a rollback to revision %d would also undo the later revision %d", current.base, latest)
-		}
-		warnings = diff.Warnings
+	}
+	warnings, err := rollBack(ctx, router, request)
+	if request.RestoreDrain && errors.Is(err, api.ErrInvalid) { // A router refuses a field that it does not know.
+		request.RestoreDrain = false
+		warnings, err = rollBack(ctx, router, request)
+		warnings = append(warnings, "its release cannot roll back a drain: end it with `nsfr undrain`")
 	}
 	if err == nil && len(warnings) > 0 {
-		err = fmt.Errorf("%s; all other settings are those of revision %d", strings.Join(warnings, "; "), current.base)
+		return remainderError(strings.Join(warnings, "; "))
 	}
 	return err
 }
 
-func hasDrain(ctx context.Context, router Target) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+// rollBack commits request or, if that has no ID because a later revision exists, requires that it would change nothing.
+func rollBack(ctx context.Context, router Target, request api.CommitRequest) (warnings []string, err error) {
+	if request.RequestID == "" {
+		diff, err := router.DiffCommit(ctx, request)
+		if err == nil && len(diff.Changes) > 0 {
+			err = fmt.Errorf("a rollback to revision %d would also undo the later revision %d", request.RollbackTo, diff.Revision)
+		}
+		return diff.Warnings, err
+	}
+	err = repeatChange(ctx, func(ctx context.Context) (api.CommitResult, error) {
+		result, err := router.Commit(ctx, request)
+		warnings = result.Warnings
+		return result, err
+	})
+	return warnings, err
+}
+
+// hasAddedDrain reports whether the router has a drain that a plain rollback to the revision base would keep.
+func hasAddedDrain(ctx context.Context, router Target, base uint64) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
 	defer cancel()
 	summary, err := router.GetBGPSummary(ctx)
-	return len(summary.Drains) > 0, err
+	if err != nil || len(summary.Drains) == 0 {
+		return false, err
+	}
+	earlier, err := router.GetConfig(ctx, base)
+	return !config.HasDrainKey([]byte(earlier.Text)), err
 }

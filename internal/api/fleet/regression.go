@@ -16,7 +16,8 @@ func listRegressions(before, after *api.Health, maxRouteLoss float64) (regressio
 			regressions = append(regressions, fmt.Sprintf(format, arguments...))
 		}
 	}
-	addIf(after.LastFailureTime.After(before.LastFailureTime), "a processor has failed")
+	hasCrashed := before.LastCrashTime != nil && after.LastCrashTime != nil && after.LastCrashTime.After(*before.LastCrashTime)
+	addIf(hasCrashed || after.LastFailureTime.After(before.LastFailureTime), "a processor has failed")
 	addIf(after.IsRecovering && !before.IsRecovering, "it is still recovering")
 	addIf(before.Ready && !after.Ready, "it is not ready for a switchover: %s", after.Reason)
 	addIf(after.Ready && after.UnprotectedCount > before.UnprotectedCount, "%d sessions are unprotected", after.UnprotectedCount)

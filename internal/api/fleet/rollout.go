@@ -280,8 +280,18 @@ func callChange(ctx context.Context, method func(context.Context, Target, string
 	return method(ctx, router, progress.Origin)
 }
 
+// remainderError is the result of a Change.Undo that has done all it can, and says what has stayed.
+type remainderError string
+
+func (e remainderError) Error() string { return string(e) }
+
 func (r *Rollout) undo(ctx context.Context, s *step, router Target, progress Progress) error {
-	if err := callChange(ctx, r.Record.getChange().Undo, router, progress); err != nil {
+	err := callChange(ctx, r.Record.getChange().Undo, router, progress)
+	if _, hasRemainder := errors.AsType[remainderError](err); hasRemainder {
+		err = fmt.Errorf("it was rolled back, but %w", err)
+		problem := strings.TrimPrefix(progress.Problem+"; "+err.Error(), "; ")
+		return errors.Join(err, r.update(s, Progress{Name: router.Name, Phase: PhaseRolledBack, Problem: problem}, "rolled back in part"))
+	} else if err != nil {
 		return errors.Join(fmt.Errorf("it was not rolled back: %w", err), r.update(s, progress, "not rolled back"))
 	}
 	return r.update(s, Progress{Name: router.Name, Phase: PhaseRolledBack, Problem: progress.Problem}, "rolled back")

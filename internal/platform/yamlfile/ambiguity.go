@@ -22,7 +22,7 @@ var ErrLeadingTag = errors.New(`a value that starts with "!" needs quotes, becau
 
 var errLeadingAnchor = errors.New(`a value that starts with "&" needs quotes, because YAML drops its first word as an anchor`)
 
-var errNullOptional = errors.New(`the value is missing: write {} to enable it with the defaults, or omit the key`)
+var errNullOptional = errors.New(`null is ambiguous: write {} to enable it with the defaults, or omit the key`)
 
 var errRepeatedMergeKey = errors.New(`key "<<" is repeated: write "<<: [*first, *second]", in which the first has precedence`)
 

@@ -73,7 +73,7 @@ func (d *decoder) decode(node *yaml.Node, target reflect.Value) error {
 			return d.errorf(node, "%w%s", err, describeASDot(d.path, node.Value))
 		}
 		return nil
-	case isNull(node) && isOptional:
+	case isNull(node) && isOptional && node.Value != "": // A key alone enables it.
 		d.document.Ambiguities = append(d.document.Ambiguities, &Error{Line: node.Line, Path: slices.Clone(d.path), Cause: errNullOptional})
 		return nil
 	case isNull(node):
