@@ -19,6 +19,8 @@ import (
 // Library holds the compiled policies of one configuration.
 type Library struct {
 	localAS uint32
+	// loopASes is the result of listLoopASes.
+	loopASes *asList
 	// policies holds each configured policy, and each chain that a neighbor uses.
 	policies    map[config.PolicyChain]*Policy
 	prefixLists map[string]*PrefixList
@@ -32,6 +34,7 @@ type Library struct {
 func Compile(router *config.Router, previous *Library) (*Library, error) {
 	library := &Library{
 		localAS:     router.AS,
+		loopASes:    listLoopASes(router),
 		policies:    map[config.PolicyChain]*Policy{"accept": AcceptAll, "reject": RejectAll},
 		prefixLists: map[string]*PrefixList{},
 		asLists:     map[string]*asList{},
@@ -229,7 +232,7 @@ func (l *Library) GetPolicy(chain config.PolicyChain) *Policy {
 
 // GetImportPolicy returns the policy for routes from neighbor.
 func (l *Library) GetImportPolicy(neighbor *config.Neighbor) *Policy {
-	return l.bindPolicy(neighbor, neighbor.Import, newImportRules(neighbor))
+	return l.bindPolicy(neighbor, neighbor.Import, newImportRules(neighbor, l.loopASes))
 }
 
 // GetExportPolicy returns the policy for routes to neighbor.

@@ -87,7 +87,10 @@ func (p *Policy) updateFingerprint() {
 }
 
 func (p *Policy) hashWithTerms(terms Fingerprint) Fingerprint {
-	content := fmt.Appendf(nil, "%x %x %v %v\n", terms, p.neighborASList.getFingerprint(), p.stateMasks, p.session)
+	session := p.session
+	session.otherLoopASes = nil // Its address is no content.
+	content := fmt.Appendf(nil, "%x %x %v %v %x\n",
+		terms, p.neighborASList.getFingerprint(), p.stateMasks, session, p.session.otherLoopASes.getFingerprint())
 	for _, list := range p.prefixLists {
 		content = append(content, list.fingerprint[:]...)
 	}

@@ -3,7 +3,9 @@ package policy
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"net/netip"
+	"slices"
 
 	"nsfr/internal/config"
 	"nsfr/internal/wire/bgp"
@@ -18,8 +20,9 @@ const (
 // sessionRules are the settings of a neighbor that filter or change routes in one direction. The zero value has no effect.
 // They omit what has no effect in that direction, so that as many neighbors as possible share their UPDATEs.
 type sessionRules struct {
-	// loopAS is a further AS number whose presence in a path is a loop.
-	loopAS uint32
+	// loopAS and otherLoopASes, which may be nil, are further AS numbers whose presence in a path is a loop.
+	loopAS        uint32
+	otherLoopASes *asList
 	// rejectsOTC rejects a route with the OTC attribute, except that acceptsOwnOTC passes one with the sender's AS.
 	// addsOTC gives the sender's AS to a route without it (RFC 9234 section 5).
 	rejectsOTC, acceptsOwnOTC, addsOTC bool
@@ -32,10 +35,32 @@ type sessionRules struct {
 	keptAS uint32
 }
 
-func newImportRules(neighbor *config.Neighbor) sessionRules {
+// listLoopASes returns the numbers that replace the router's AS toward some neighbor, or nil. It omits
+// the AS of any neighbor, since that is in paths which have not passed this router.
+func listLoopASes(router *config.Router) *asList {
+	isLoop := map[uint32]bool{}
+	for index := range router.Neighbors {
+		isLoop[router.Neighbors[index].LocalAS] = true
+	}
+	delete(isLoop, 0)
+	for index := range router.Neighbors {
+		delete(isLoop, router.Neighbors[index].AS)
+	}
+	var numbers config.ASList
+	for _, as := range slices.Sorted(maps.Keys(isLoop)) {
+		numbers = append(numbers, config.NumberRange{Min: as, Max: as})
+	}
+	if numbers == nil {
+		return nil
+	}
+	return newASList(numbers)
+}
+
+func newImportRules(neighbor *config.Neighbor, loopASes *asList) sessionRules {
 	role, isPeer := neighbor.Role, neighbor.Role == bgp.RolePeer
 	return sessionRules{
-		loopAS: neighbor.LocalAS, rejectsOTC: role.IsUpstream() || isPeer, acceptsOwnOTC: isPeer, addsOTC: role.IsDownstream() || isPeer,
+		loopAS: neighbor.LocalAS, otherLoopASes: loopASes,
+		rejectsOTC: role.IsUpstream() || isPeer, acceptsOwnOTC: isPeer, addsOTC: role.IsDownstream() || isPeer,
 	}
 }
 
@@ -72,7 +97,8 @@ func (r *sessionRules) findRejection(attributes *bgp.Attributes, senderAS uint32
 	switch {
 	case r.rejectsOTC && attributes.Present.Has(bgp.AttributeOnlyToCustomer) && (!r.acceptsOwnOTC || attributes.OnlyToCustomer != senderAS):
 		return ReasonLeak
-	case r.loopAS != 0 && (&asList{ranges: []config.NumberRange{{Min: r.loopAS, Max: r.loopAS}}}).intersects(attributes.ASPath):
+	case r.loopAS != 0 && (&asList{ranges: []config.NumberRange{{Min: r.loopAS, Max: r.loopAS}}}).intersects(attributes.ASPath),
+		r.otherLoopASes != nil && r.otherLoopASes.intersects(attributes.ASPath):
 		return ReasonLoop
 	default:
 		return ""
