@@ -1,3 +1,5 @@
+//go:build !race
+
 package fib
 
 import (
@@ -6,6 +8,7 @@ import (
 	"nsfr/internal/wire/route"
 )
 
+// The test has one goroutine, and takes ten times as long with the race detector.
 func TestTableHoldsADistinctWideEntryForEachRoute(t *testing.T) {
 	const routeCount, nextHopCount = 1<<sourceShift + 1000, 1500
 	getChange := func(index uint32) route.Change {
