@@ -18,7 +18,7 @@ import (
 // It compares scores: a preference in the high half, and the later steps of the
 // decision process in the low half. A class bounds a path's score from both
 // sides. A path is dropped if its upper bound is below the lower bounds of two
-// paths through different ports.
+// paths through different links (topology.getLink).
 type pathMatrix struct {
 	ids     []uint32
 	reader  column.Reader
@@ -33,7 +33,7 @@ type pathMatrix struct {
 	differences []uint32
 	// distinctRows lists the other rows. Only they get a pathRow and a threshold.
 	distinctRows []uint32
-	// thresholds holds each row's highest lower bound among the ports other than topPort.
+	// thresholds holds each row's highest lower bound among the links other than topLink.
 	thresholds []uint64
 	// occupiedRows backs matrixColumn.occupiedRows.
 	occupiedRows []uint32
@@ -54,11 +54,11 @@ type matrixColumn struct {
 }
 
 type pathRow struct {
-	// topScore is the highest lower bound, and topPort the port of its path.
+	// topScore is the highest lower bound, and topLink the link of its path.
 	topScore uint64
 	// head links the contenders that reach the threshold, by index plus 1.
 	head    int32
-	topPort route.PortID
+	topLink route.PortID
 	hasPath bool
 	// hasForeignTie is set if a path of any neighbor may eliminate a contender by its MED, or share its traffic.
 	hasForeignTie bool
@@ -201,7 +201,7 @@ func (m *pathMatrix) findContenders(topology *topology, evaluator *pathEvaluator
 					cell: cells[rowIndex], row: uint16(rowIndex), column: uint16(columnIndex),
 				})
 				if !isLate {
-					m.raiseThreshold(rowIndex, bounds.getMinScore(class), class.Port)
+					m.raiseThreshold(rowIndex, bounds.getMinScore(class), topology.getLink(class.Port))
 				}
 			}
 		}
@@ -234,13 +234,13 @@ func (m *pathMatrix) filterColumn(filtered *matrixColumn, cells []uint32, upperB
 	return passingRows[:count]
 }
 
-func (m *pathMatrix) raiseThreshold(rowIndex uint32, minScore uint64, port route.PortID) {
+func (m *pathMatrix) raiseThreshold(rowIndex uint32, minScore uint64, link route.PortID) {
 	row := &m.rows[rowIndex]
-	if port != row.topPort {
+	if link != row.topLink {
 		m.thresholds[rowIndex] = max(m.thresholds[rowIndex], min(row.topScore, minScore))
 	}
 	if minScore > row.topScore {
-		row.topScore, row.topPort = minScore, port
+		row.topScore, row.topLink = minScore, link
 	}
 }
 

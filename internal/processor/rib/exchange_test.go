@@ -400,3 +400,27 @@ func TestLoopbackNextHopUsesTheOwnLinkWhileThatIsUp(t *testing.T) {
 		})
 	}
 }
+
+func TestBackupAvoidsTheLinkOfTheBestPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const transitIndex = 9
+		e, prefix, config := newExchange(t, newDefiningFIB(), 1, Options{}), makePrefix(route.IPv4, 0), makeNeighborConfig(transitIndex)
+		e.SetPorts(append(e.ports, Port{ID: config.Port, Name: "transit", Peers: getLinkAddresses(config.Port, 2), Up: true}))
+		parameters := SessionParameters{RouterID: config.Address, Families: bothFamilies, FourByteAS: true}
+		transit := &testSession{Stream: e.AddNeighbor(config).Open(parameters)}
+		e.announce(1, 20, []uint32{20}, prefix)
+		e.announce(3, 3, []uint32{7, 7}, prefix)
+		e.assertEntry("with one link", prefix, "20 3")
+
+		// The new path is worse than both, so the prefix's filter must not depend on the second one.
+		transit.announce(t, makePath(transitIndex, 5), prefix)
+		waitUntilIdle()
+		assertEqual(t, "backup with a transit", e.fib.getEntries()[prefix].Backup, config.Port)
+		found, _ := e.LookupExact(prefix)
+		for _, path := range found.Paths {
+			assertEqual(t, "the query marks the backup "+path.PortName, path.Backup, path.Port == config.Port)
+		}
+		transit.withdraw(t, prefix)
+		e.assertEntry("after the transit's withdrawal", prefix, "20 3")
+	})
+}

@@ -276,8 +276,7 @@ func (w *worker) updateFrozenEntry(entry *route.Entry, result *rowDecision) {
 	hasPath := func(port route.PortID) bool {
 		return slices.ContainsFunc(result.Candidates, func(path candidate) bool { return path.Port == port })
 	}
-	result.ExcludedPort = entry.Port
-	result.backup = result.SelectBest()
+	result.backup = w.topology.selectBackup(&result.decisionProcess, entry.Port)
 	isSourceOfBackup := func(late *LateInput) bool { return late.isSourceOf(result.backup) }
 	switch {
 	case len(w.topology.getMembers(entry.Backup)) > 0:

@@ -309,10 +309,8 @@ func (d *routeDescriber) addReceivedPath(in *adjRIBIn, id uint32) {
 
 // explainDecision sets Best, Backup and Reason of the selectable BGP paths.
 func (d *routeDescriber) explainDecision(state *prefixState) {
-	process := decisionProcess{
-		Candidates: d.candidates, ExcludedPort: state.entry.Port, AlwaysCompareMED: d.topology.settings.AlwaysCompareMED,
-	}
-	backup := process.SelectBest()
+	process := decisionProcess{Candidates: d.candidates, AlwaysCompareMED: d.topology.settings.AlwaysCompareMED}
+	backup := d.topology.selectBackup(&process, state.entry.Port)
 	process.ExcludedPort = route.NoPort
 	best := process.SelectBest()
 	// A pin whose path is gone ends at the next selection.

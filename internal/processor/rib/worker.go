@@ -348,8 +348,7 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	state.entry.Flags = w.getEntryFlags(state.entry, installed, len(result.Candidates))
 	item.isDisplaced = wasLoaded && state.entry.Source != installed.Source && !installed.IsIGPRoute() // No neighbor holds that.
 	if result.ExcludedPort != state.entry.Port {
-		result.ExcludedPort = state.entry.Port
-		result.backup = result.SelectBest()
+		result.backup = w.topology.selectBackup(&result.decisionProcess, state.entry.Port)
 	}
 	// The members that may still be resent keep their flows.
 	var awaitedPorts []route.PortID

@@ -48,9 +48,11 @@ type Loader[V View] interface {
 // Candidate is a selectable path with the values that the decision process compares.
 type Candidate[V View] struct {
 	Key
-	View    V
-	Cell    uint32
-	Port    route.PortID
+	View V
+	Cell uint32
+	Port route.PortID
+	// Link is needed only with Process.ExcludedLink.
+	Link    route.PortID
 	IsStale bool
 	// IsAboutToExpire makes the path lose to a copy: another one through Port that ties up to the neighbor address.
 	IsAboutToExpire bool
@@ -93,11 +95,12 @@ func NewKey(regularKey Key, attributes *bgp.Attributes) Key {
 	return key
 }
 
-// Process applies the decision order to the candidates that avoid ExcludedPort.
+// Process applies the decision order to the candidates that avoid ExcludedPort and, unless it is route.NoPort, ExcludedLink.
 // Its result does not depend on their order.
 type Process[V View] struct {
 	Candidates       []Candidate[V]
 	ExcludedPort     route.PortID
+	ExcludedLink     route.PortID
 	AlwaysCompareMED bool
 	// Loader completes the keys of the candidates, which belong to the prefix ID.
 	Loader Loader[V]
@@ -110,7 +113,7 @@ type Process[V View] struct {
 func (d *Process[V]) SelectBest() (best *Candidate[V]) {
 	for index := range d.Candidates {
 		path := &d.Candidates[index]
-		if path.Port != d.ExcludedPort && (best == nil || IsBetterPath(path, best)) && !d.losesOnMED(path) {
+		if !d.isExcluded(path) && (best == nil || IsBetterPath(path, best)) && !d.losesOnMED(path) {
 			best = path
 		}
 	}
@@ -118,6 +121,10 @@ func (d *Process[V]) SelectBest() (best *Candidate[V]) {
 		return cmp.Or(d.findLastingCopy(best), best)
 	}
 	return best
+}
+
+func (d *Process[V]) isExcluded(path *Candidate[V]) bool {
+	return path.Port == d.ExcludedPort || d.ExcludedLink != route.NoPort && path.Link == d.ExcludedLink
 }
 
 // findLastingCopy returns nil unless best has a copy that is not about to expire. A longer CLUSTER_LIST makes
@@ -167,7 +174,7 @@ func (d *Process[V]) losesOnMED(path *Candidate[V]) bool {
 func (d *Process[V]) hasLowerMED(path *Candidate[V], hasMED bool) bool {
 	for index := range d.Candidates {
 		other := &d.Candidates[index]
-		if other == path || (other.MED != 0) != hasMED || other.rank != path.rank || other.Port == d.ExcludedPort {
+		if other == path || (other.MED != 0) != hasMED || other.rank != path.rank || d.isExcluded(other) {
 			continue
 		}
 		if !d.AlwaysCompareMED {
