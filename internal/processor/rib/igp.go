@@ -6,6 +6,7 @@ import (
 
 	"github.com/gaissmai/bart"
 
+	"nsfr/internal/processor/rib/bestpath"
 	"nsfr/internal/wire/route"
 )
 
@@ -84,4 +85,21 @@ func (t *igpTable) listRoutes() (routes []LocalRoute) {
 		}
 	}
 	return routes
+}
+
+// installIGPRoute makes the cards follow the IGP, and the neighbors get path. The IGP's route is
+// never announced, so without that its appearance would withdraw the prefix from the whole Internet.
+func (w *worker) installIGPRoute(item *selectionItem, path *candidate) {
+	item.state.entry = route.Entry{Source: route.LocalSource, Port: item.state.localPort}
+	w.loader.requestRecord(item, path.View, path.Cell)
+}
+
+// getExportedSource returns the source of the route that neighbors are sent, or else that of the entry.
+// It needs the same as getFingerprint.
+func (t *table) getExportedSource(state *prefixState) route.SourceID {
+	if !state.entry.IsIGPRoute() || state.attributeID == 0 {
+		return state.entry.Source
+	}
+	origin, _, _ := bestpath.Split(t.family, t.attributes.Get(state.attributeID))
+	return origin.Source
 }

@@ -105,3 +105,38 @@ func TestNewIGPDestinationLeavesPathsThroughHostRoutesAlone(t *testing.T) {
 	assertEqual(t, "results for host routes are kept", after.resolvesLike(before, false), true)
 	assertEqual(t, "all results are kept", after.resolvesLike(before, true), false)
 }
+
+func TestBGPPathOfAnIGPDestinationStaysAnnounced(t *testing.T) {
+	prefixes := makePrefixes(0, 1)
+	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
+		prefix := prefixes[0]
+		destination := Port{ID: route.FirstRecursiveNextHop, Prefix: netip.PrefixFrom(prefix.Addr(), int(prefix.Length)), Up: true}
+		assertHolders := func(description string, expected [3]bool) {
+			t.Helper()
+			assertEqual(t, "port "+description, r.getPort(prefix), destination.ID)
+			for index, session := range r.sessions {
+				_, hasRoute := session.receiver.getRoutes()[prefix]
+				assertEqual(t, fmt.Sprint("route of neighbor ", index, " ", description), hasRoute, expected[index])
+			}
+		}
+		r.setIGPPorts(destination)
+		s.SetPorts(append(slices.Clone(r.ports), destination))
+		assertHolders("with the IGP's route", [3]bool{false, true, true})
+		r.assertSent(1, 0)
+		waitUntilIdle()
+		s.advanceMirror(r)
+		r.promote(s)
+		r.assertSent(0, 0)
+		assertHolders("after a takeover", [3]bool{false, true, true})
+
+		before, config := r.sessions[2].receiver.getRoutes()[prefix], makeNeighborConfig(0)
+		config.Import = compileTagPolicy(7)
+		r.neighbors[0].Reconfigure(config)
+		waitUntilIdle()
+		assertEqual(t, "the route has the new community", r.sessions[2].receiver.getRoutes()[prefix] != before, true)
+		r.sessions[0].withdraw(t, prefix)
+		assertHolders("from the other source", [3]bool{true, false, true})
+		r.sessions[1].withdraw(t, prefix)
+		assertHolders("without a path", [3]bool{})
+	})
+}

@@ -39,7 +39,7 @@ func (s *Stream) ConfirmWatermarks(watermarks [route.FamilyCount]Watermark, lost
 			var lost, announced bitset.Set
 			err = visitPrefixes(t, lostChanges, getChangePrefix, func(id uint32, change *route.Change) {
 				lost.Add(id)
-				if change.Entry.Source != route.NoSource && !change.Entry.IsIGPRoute() {
+				if change.Entry.Source != route.NoSource && (!change.Entry.IsIGPRoute() || change.Fingerprint != 0) {
 					announced.Add(id)
 				}
 				t.markDirty(id) // Only a selection finds that an ID is unused.

@@ -48,7 +48,7 @@ func (t *table) markRetaggedOutdated() {
 		return
 	}
 	for id := range t.index.GetIDLimit() {
-		if t.retaggedSources.Has(uint32(t.states.At(id).entry.Source)) {
+		if t.retaggedSources.Has(uint32(t.getExportedSource(t.states.At(id)))) {
 			t.outdated.Add(id)
 			t.retagged.Add(id)
 		}

@@ -107,7 +107,7 @@ func (t *table) limitRecords() {
 	sizes := make([]float64, len(neighbors))
 	for id := range t.index.GetIDLimit() {
 		selected := t.states.At(id)
-		if source := int(selected.entry.Source); selected.attributeID != 0 && !counted.Has(selected.attributeID) &&
+		if source := int(t.getExportedSource(selected)); selected.attributeID != 0 && !counted.Has(selected.attributeID) &&
 			source < len(neighbors) && neighbors[source] != nil {
 			counted.Add(selected.attributeID)
 			sizes[source] += float64(len(t.attributes.Get(selected.attributeID)))

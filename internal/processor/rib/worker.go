@@ -318,8 +318,10 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	state := &item.state
 	installed, wasLoaded := state.entry, w.isPinned(item) || state.flags.has(flagUnresolved)
 	wasAwaitedBackup := w.table.isRecovering && item.isAwaited && !w.isPinned(item)
-	switch {
-	case w.topology.isPortUp(state.localPort, w.table.family):
+	switch hasLocalRoute := w.topology.isPortUp(state.localPort, w.table.family); {
+	case hasLocalRoute && state.localPort.IsRecursive() && result.best != nil:
+		w.installIGPRoute(item, result.best)
+	case hasLocalRoute:
 		w.installLocalRoute(item, state.localPort, state.flags.has(flagOriginated))
 	case result.best != nil:
 		w.installPath(item, result.best)
@@ -452,8 +454,9 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	if !isPublished {
 		return
 	}
+	source, previousSource := t.getExportedSource(state), t.getExportedSource(previous)
 	published := export.Route{
-		ID: item.id, AttributeID: state.attributeID, ConfigVersion: t.export.GetConfigVersion(), PreviousSource: previous.entry.Source,
+		ID: item.id, AttributeID: state.attributeID, ConfigVersion: t.export.GetConfigVersion(), PreviousSource: previousSource,
 	}
 	switch {
 	case matchesMirror:
@@ -462,7 +465,7 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 		published.Flags = export.RouteIsUrgent | export.RouteIsDisplaced
 	case item.hasLostPath || state.attributeID == 0:
 		published.Flags = export.RouteIsUrgent
-	case previous.entry.Source == state.entry.Source:
+	case previousSource == source:
 		published.PreviousID = previous.attributeID
 	}
 	if previous.flags.has(flagUnresolved) {
@@ -471,7 +474,7 @@ func (w *worker) commitItem(item *selectionItem, previous *prefixState) {
 	if previous.flags.has(flagPinned) {
 		published.Flags |= t.compareWithLoadedEntry(item.id, previous)
 	}
-	w.classifyChange(&published, state.entry.Source)
+	w.classifyChange(&published, source)
 	w.routes = append(w.routes, published)
 }
 
