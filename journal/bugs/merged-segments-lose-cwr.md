@@ -1,8 +1,11 @@
-# Merged TCP segments lose their CWR flag
+# Merged TCP segments lost their CWR flag
 
-- **Found by:** a model that tested commit 3eb33345.
-- **Symptom:** With receive offload (GRO) on Linux 7.3, consecutive segments with CWR left the router without it, except the first.
-  With Accurate ECN that flag is a bit of the congestion counter.
-- **Cause:** `Segmentation.PutSegment` clears CWR in every later segment. That is right only for classic ECN, which the offload header marks with its ECN bit.
-- **Fix:** None. The bug is open.
-- **Tests:** `backbone/TestMergedSegmentsKeepTheirCWRFlag`
+**Found by** a model that tested 3eb33345.
+
+**Symptom.** With receive offload (GRO), consecutive segments with CWR left the router without it, except the first. With Accurate ECN that flag is a bit of the congestion counter.
+
+**Cause.** `PutSegment` cleared CWR in every later segment, which is right only for classic ECN.
+
+**Fix.** It does so only if the offload header has its ECN bit.
+
+**Test.** Backbone: `TestMergedSegmentsKeepTheirCWRFlag`.

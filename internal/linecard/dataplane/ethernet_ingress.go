@@ -71,6 +71,7 @@ func (f *forwarder) admitFrame(table *egressTable, link *ethernetLink, whole pac
 		f.countDrop(dropMalformed)
 		return 0, 0
 	}
+	plan.RepeatsCWR = !offload.HasClassicECN
 	size := 0
 	for index := range plan.Count {
 		segment := plan.PutSegment(f.getBuffer(f.admittedCount), whole, index)

@@ -27,6 +27,8 @@ type Offload struct {
 	SegmentSize int
 	// IsUDP tells which of the two.
 	IsUDP bool
+	// HasClassicECN is set if the TCP flag CWR belongs only to the first of them.
+	HasClassicECN bool
 }
 
 // Frame is a received frame.
@@ -81,6 +83,7 @@ func decodeOffload(header []byte) (offload Offload) {
 	}
 	if header[1] != unix.VIRTIO_NET_HDR_GSO_NONE {
 		offload.SegmentSize = int(binary.NativeEndian.Uint16(header[4:]))
+		offload.HasClassicECN = header[1]&unix.VIRTIO_NET_HDR_GSO_ECN != 0
 		offload.IsUDP = header[1] == unix.VIRTIO_NET_HDR_GSO_UDP_L4
 	}
 	return offload

@@ -52,6 +52,8 @@ func TestCompleteChecksumMatchesTheSender(t *testing.T) {
 	}
 }
 
+const protocolIPv4 = 4
+
 // tunnels maps each name to the protocol and the header that precede an inner packet. The checksums are placeholders.
 var tunnels = map[string]struct {
 	protocol uint8
@@ -92,6 +94,31 @@ func TestSegmentsAreValidPacketsThatCarryTheWholePayload(t *testing.T) {
 			}
 			if !isValid || !bytes.Equal(joined, payload) {
 				t.Fatalf("iteration %d with tunnel %s fails after %d of %d bytes", iteration, name, len(joined), len(payload))
+			}
+		}
+	}
+}
+
+func TestSegmentsBehindExtensionHeadersDifferOnlyByThose(t *testing.T) {
+	random, header := rand.New(rand.NewPCG(5, 5)), make([]byte, tcpHeaderSize)
+	payload := drawBytes(random, 3000)
+	for name, tunnel := range tunnels {
+		protocol, body := uint8(protocolTCP), slices.Concat(header, payload)
+		if tunnel.protocol != 0 {
+			protocol, body = tunnel.protocol, slices.Concat(tunnel.header, buildPacket(ipv4Probe, protocolTCP, body))
+		}
+		extensions := slices.Concat([]byte{ipv6Routing, 0}, make([]byte, 6), []byte{protocol, 2}, make([]byte, 22))
+		plain, extended := buildPacket(ipv6Probe, protocol, body), buildPacket(ipv6Probe, ipv6DestinationOptions, extensions, body)
+		plainPlan, _ := plain.PlanSegments(len(plain)-len(header)-len(payload), 1000, false)
+		plan, isValid := extended.PlanSegments(len(extended)-len(header)-len(payload), 1000, false)
+		if !isValid || plan.Count != 3 {
+			t.Fatalf("tunnel %s has the plan %+v, valid %t, expected 3 segments", name, plan, isValid)
+		}
+		for index := range plan.Count {
+			segment := plainPlan.PutSegment(make([]byte, 2000), plain, index)
+			expected := buildPacket(ipv6Probe, ipv6DestinationOptions, extensions, segment[ipv6HeaderSize:])
+			if actual := plan.PutSegment(make([]byte, 2000), extended, index); !bytes.Equal(actual, expected) {
+				t.Errorf("segment %d of tunnel %s begins with %x, expected %x", index, name, actual[:160], expected[:160])
 			}
 		}
 	}

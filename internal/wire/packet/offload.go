@@ -19,7 +19,7 @@ const (
 	tcpFIN, tcpPSH    = 0x01, 0x08
 	tcpCWR            = 0x80
 
-	protocolIPv4, protocolIPv6, protocolGRE = 4, 41, 47
+	protocolGRE = 47
 )
 
 // CompleteChecksum computes the checksum of the bytes from start on. Its field is offset bytes
@@ -55,17 +55,20 @@ type Segmentation struct {
 	protocol                                 uint8
 	// Count is the number of segments.
 	Count int
+	// RepeatsCWR gives each segment the TCP flag CWR of the whole, as Accurate ECN needs. Otherwise only the first has it (RFC 3168).
+	RepeatsCWR bool
 }
 
 // PlanSegments divides the payload into parts of segmentSize bytes. transportStart is the offset of the
-// TCP or UDP header, or 0 if that follows the IP header. It reports false if the packet has no such header.
+// TCP or UDP header, or 0 if that follows the IP headers. It reports false if the packet has no such header.
 func (p Packet) PlanSegments(transportStart, segmentSize int, isUDP bool) (plan Segmentation, isValid bool) {
+	protocol, headersEnd := p.skipExtensionHeaders()
 	if transportStart == 0 {
-		transportStart = p.getHeaderSize()
+		transportStart = headersEnd
 	}
 	plan = Segmentation{transportStart: transportStart, segmentSize: segmentSize, protocol: protocolUDP}
 	plan.payloadStart = transportStart + udpHeaderSize
-	if transportStart < p.getHeaderSize() || segmentSize <= 0 {
+	if transportStart < headersEnd || segmentSize <= 0 {
 		return plan, false
 	}
 	if !isUDP {
@@ -78,20 +81,30 @@ func (p Packet) PlanSegments(transportStart, segmentSize int, isUDP bool) (plan 
 		return plan, false
 	}
 	plan.Count = (len(p) - plan.payloadStart + segmentSize - 1) / segmentSize
-	protocol, _, _ := p.getTransport()
-	isTunnel := protocol == protocolIPv4 || protocol == protocolIPv6 || protocol == protocolGRE || protocol == protocolUDP
-	if isTunnel && transportStart > p.getHeaderSize() {
-		plan.innerStart = p.findInnerHeader(transportStart, plan.protocol)
-		return plan, plan.innerStart != 0
+	if transportStart == headersEnd {
+		return plan, protocol == plan.protocol
 	}
-	return plan, true
+	plan.innerStart = p.findInnerHeader(headersEnd, transportStart, plan.protocol)
+	return plan, plan.innerStart != 0
 }
 
-// findInnerHeader returns the offset of the IP header that ends at transportStart and covers the rest of p, or 0.
-func (p Packet) findInnerHeader(transportStart int, protocol uint8) int {
+// skipExtensionHeaders returns the protocol and the offset of what follows the IP header, and the IPv6 extension
+// headers that a packet with an offload can have. The offset exceeds len(p) if the last one is truncated.
+func (p Packet) skipExtensionHeaders() (protocol uint8, offset int) {
+	protocol, _, _ = p.getTransport()
+	offset = p.getHeaderSize()
+	for p.Family() == route.IPv6 && offset+2 <= len(p) &&
+		(protocol == ipv6HopByHop || protocol == ipv6Routing || protocol == ipv6DestinationOptions) {
+		protocol, offset = p[offset], offset+8+8*int(p[offset+1])
+	}
+	return protocol, offset
+}
+
+// findInnerHeader returns the offset, from minStart on, of the IP header that ends at transportStart and covers the rest of p, or 0.
+func (p Packet) findInnerHeader(minStart, transportStart int, protocol uint8) int {
 	for _, size := range [...]int{ipv4HeaderSize, ipv6HeaderSize} {
 		start := transportStart - size
-		if start < p.getHeaderSize() {
+		if start < minStart {
 			break
 		}
 		inner, err := Parse(p[start:])
@@ -125,7 +138,7 @@ func (s *Segmentation) PutSegment(buffer []byte, whole Packet, index int) Packet
 		checksumOffset = tcpChecksumOffset
 		sequence := binary.BigEndian.Uint32(transport[tcpSequenceOffset:])
 		binary.BigEndian.PutUint32(transport[tcpSequenceOffset:], sequence+uint32(index*s.segmentSize))
-		if index > 0 {
+		if index > 0 && !s.RepeatsCWR {
 			transport[tcpFlagsOffset] &^= tcpCWR
 		}
 		if index < s.Count-1 {
@@ -151,7 +164,8 @@ func (p Packet) finishHeader(index int) {
 }
 
 func (p Packet) finishTunnelHeader() {
-	switch protocol, tunnel, _ := p.getTransport(); {
+	protocol, headersEnd := p.skipExtensionHeaders()
+	switch tunnel := p[headersEnd:]; {
 	case protocol == protocolUDP:
 		binary.BigEndian.PutUint16(tunnel[udpLengthOffset:], uint16(len(tunnel)))
 		if binary.BigEndian.Uint16(tunnel[udpChecksumOffset:]) != 0 {
