@@ -48,10 +48,16 @@ func (c *card) applyAttachedHosts(settings *cardlink.Settings) {
 	c.plane.SetAttachedHosts(hosts)
 }
 
-// listFailedHosts returns none unless p is a base port.
+// listFailedHosts returns none unless p is a base port. The successor in a handover first repeats the inherited report.
 func (c *card) listFailedHosts(p *port) route.AddressList {
 	if p.Name != p.Ethernet.Interface {
 		return ""
 	}
-	return route.NewAddressList(c.interfaces.GetFailedNextHops(c.applied.devices.Devices[p.Ethernet.Device].Index))
+	addresses, isKnown := c.interfaces.GetFailedNextHops(c.applied.devices.Devices[p.Ethernet.Device].Index)
+	if !isKnown {
+		if index := slices.IndexFunc(c.portStates, func(state cardlink.PortState) bool { return state.Name == p.Name }); index >= 0 {
+			return c.portStates[index].FailedHosts
+		}
+	}
+	return route.NewAddressList(addresses)
 }

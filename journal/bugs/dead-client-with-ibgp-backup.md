@@ -14,7 +14,11 @@ A route server that does not answer itself keeps its clients' routes usable.
 that prefers this exit, each packet would loop until its TTL ends, for as long as the route server keeps the route.
 
 **Cost.** The port's report and the standby's list of ports have one more field, which 00381d8b skips. Without a processor, a recursive backup stays unused.
-A card's new process reports no failure until it has read the kernel's entries, so such a route can return briefly.
+After a card's crash, the new process reports no failure until it has read the kernel's entries, so such a route can return briefly.
+
+**Two faults of the first version,** which a model found by testing it. A handover reported no failure for a moment too, in 6 of 8 runs with a large neighbor table. The successor
+now repeats the inherited report until it has its own (`TestHandoverKeepsFailedClientUnused`). And `ip neighbor flush` looked like a failure of every peer, because the kernel deletes
+an entry through the state `NUD_FAILED`. Only the failure of an entry that is still managed counts now (`TestNeighborCacheFlushWithdrawsNoRoute`).
 
 **Tests.** `TestNextHopThatDoesNotAnswerIsUnusable`. Backbone: `TestFailedExchangeMemberIsReplacedByAnIBGPBackup`, which now also checks the client's return.
 `TestTakeoversWhileRouteServersChangeTheirNextHops` and `TestDailyJobsWorkAsPrintedAndSurviveTakeovers` failed with the fix, because their

@@ -101,8 +101,11 @@ type Manager struct {
 	// deviceIndexes and nextHops are those of the devices without a fault.
 	deviceIndexes map[int]bool
 	nextHops      map[Host]bool
-	// failures holds Neighbor.UnreachableUntil. A next hop stays in it until it is resolved.
+	// failures holds Neighbor.UnreachableUntil.
 	failures map[Host]monotonic.Time
+	// isFailedNextHop is set from the failure of a next hop's managed entry until it is resolved. A deletion of the
+	// entry, as by "ip neighbor flush", has the state NUD_FAILED too, but is not managed.
+	isFailedNextHop map[Host]bool
 	// probedNextHops is nextHops as of the last updateNeighbors.
 	probedNextHops map[Host]bool
 }
@@ -112,7 +115,7 @@ func NewManager(options Options) *Manager {
 	return &Manager{
 		options: options, isUpdateDue: wait.NewSignal(), unsaved: make(chan record, 1),
 		reporter: linkReporter{onLinks: options.OnLinks, read: &Links{}, reported: &Links{}, eventFaults: map[int]string{}},
-		links:    &Links{}, failures: map[Host]monotonic.Time{},
+		links:    &Links{}, failures: map[Host]monotonic.Time{}, isFailedNextHop: map[Host]bool{},
 	}
 }
 

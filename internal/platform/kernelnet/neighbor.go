@@ -117,6 +117,9 @@ func (m *Manager) applyNeighborEvent(event *neighborEvent) (isDue bool) {
 		return false
 	case event.State == unix.NUD_FAILED:
 		m.failures[host] = monotonic.Now().Add(unreachableTime)
+		if isManaged(event) {
+			m.isFailedNextHop[host] = true
+		}
 		return true
 	case mac != m.neighbors[host].MAC || m.nextHops[host] && !isManaged(event):
 		return true
@@ -162,9 +165,11 @@ func (m *Manager) updateNeighbors() error {
 		return fmt.Errorf("list neighbor entries: %w", err)
 	}
 	neighbors, probes, now := Neighbors{}, maps.Clone(m.nextHops), monotonic.Now()
-	maps.DeleteFunc(m.failures, func(host Host, unreachableUntil monotonic.Time) bool {
-		return now >= unreachableUntil && !m.nextHops[host]
-	})
+	maps.DeleteFunc(m.failures, func(_ Host, unreachableUntil monotonic.Time) bool { return now >= unreachableUntil })
+	maps.DeleteFunc(m.isFailedNextHop, func(host Host, _ bool) bool { return !m.nextHops[host] })
+	for host, unreachableUntil := range m.failures {
+		neighbors[host] = Neighbor{UnreachableUntil: unreachableUntil}
+	}
 	for index := range entries {
 		entry := &entries[index]
 		host, mac, isRelevant := m.decodeEntry(entry)
@@ -173,9 +178,9 @@ func (m *Manager) updateNeighbors() error {
 		}
 		if mac != (packetsocket.MAC{}) {
 			neighbors[host] = Neighbor{MAC: mac}
-			delete(m.failures, host)
-		} else if m.nextHops[host] && (entry.State == unix.NUD_FAILED || isManaged(entry) && !m.probedNextHops[host]) {
-			m.failures[host] = cmp.Or(m.failures[host], now) // Its event was lost, or went to the previous process.
+			delete(m.isFailedNextHop, host)
+		} else if m.nextHops[host] && isManaged(entry) && (entry.State == unix.NUD_FAILED || !m.probedNextHops[host]) {
+			m.isFailedNextHop[host] = true // Its event was lost, or went to the previous process.
 		}
 		switch isNextHop := m.nextHops[host]; {
 		case entry.State&(unix.NUD_PERMANENT|unix.NUD_NOARP) != 0 || isNextHop && isManaged(entry):
@@ -183,9 +188,6 @@ func (m *Manager) updateNeighbors() error {
 		case isManaged(entry) || entry.State == unix.NUD_STALE:
 			probes[host] = isNextHop
 		}
-	}
-	for host, unreachableUntil := range m.failures {
-		neighbors[host] = Neighbor{UnreachableUntil: unreachableUntil}
 	}
 	m.probedNextHops = m.nextHops
 	m.publishFailedNextHops()
@@ -200,20 +202,18 @@ func (m *Manager) updateNeighbors() error {
 }
 
 // GetFailedNextHops returns those of Interface.NextHops that have left the kernel's probes unanswered, and have not answered
-// since. The result is sorted and immutable. It is safe for concurrent use.
-func (m *Manager) GetFailedNextHops(deviceIndex int) []netip.Addr {
+// since. The result is sorted and immutable, and is unknown until Run has read the kernel's entries. It is safe for concurrent use.
+func (m *Manager) GetFailedNextHops(deviceIndex int) (addresses []netip.Addr, isKnown bool) {
 	if failed := m.failedNextHops.Load(); failed != nil {
-		return (*failed)[deviceIndex]
+		return (*failed)[deviceIndex], true
 	}
-	return nil
+	return nil, false
 }
 
 func (m *Manager) publishFailedNextHops() {
 	failed := map[int][]netip.Addr{}
-	for host := range m.failures {
-		if m.nextHops[host] {
-			failed[host.DeviceIndex] = append(failed[host.DeviceIndex], host.Address)
-		}
+	for host := range m.isFailedNextHop {
+		failed[host.DeviceIndex] = append(failed[host.DeviceIndex], host.Address)
 	}
 	for _, addresses := range failed {
 		slices.SortFunc(addresses, netip.Addr.Compare)
