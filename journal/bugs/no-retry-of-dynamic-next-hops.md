@@ -14,6 +14,10 @@ likewise record a refused attached next hop, and the neighbor's paths are evalua
 **Options.** A larger pool does not help: 16 links have 65,519 possible sets, and 16-bit IDs. Freeing an ID at its first unused collection
 would let a packet between two cards outlive it.
 
+**At a takeover.** A model that tested the fix found that a standby filled its pool in its own order, and dropped the stream's definitions that did not fit. A quiet
+switchover at the limit then moved sets between prefixes. Definitions are now adopted beyond the limit, and the standby's own sets yield to them
+(`TestSwitchoverAtMultipathSetLimitChangesNoEntry`).
+
 **Cost.** One test of a flag for each selected prefix. The black-box test of the first symptom, which failed after 100 s, takes 7 s with the router's start.
 
 **Tests.** `TestPrefixGetsItsMultipathSetOnceOneIsFree` and `TestPathGetsItsAttachedNextHopOnceOneIsFree`. Black box:

@@ -78,9 +78,22 @@ func (t *Table) IsInUse() bool { return t.slots.Load() != nil }
 func (t *Table) Intern(key route.NextHopKey) route.PortID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.internLocked(key)
+	id := t.ids[key]
+	count, limit := t.getCounter(&key)
+	isSet := count == &t.setCount
+	// The stream's definitions may have taken a standby past the limit. Its own sets then yield, so that a takeover moves none.
+	mustYield := id != route.NoPort && isSet && *count > limit && t.slots.Load().streamIDs[getDynamicIndex(id)] == route.NoPort
+	if id != route.NoPort && !mustYield || id == route.NoPort && *count < limit {
+		return t.internLocked(key)
+	}
+	if isSet && t.waitingCount == 0 {
+		t.waitingCount = 1
+		t.scheduleCollection()
+	}
+	return route.NoPort
 }
 
+// internLocked ignores the limit of the key's kind.
 func (t *Table) internLocked(key route.NextHopKey) route.PortID {
 	id := t.ids[key]
 	if id == route.NoPort {
@@ -91,14 +104,10 @@ func (t *Table) internLocked(key route.NextHopKey) route.PortID {
 }
 
 func (t *Table) allocate(key route.NextHopKey) route.PortID {
-	count, limit := t.getCounter(&key)
-	if *count == limit {
-		if count == &t.setCount && t.waitingCount == 0 {
-			t.waitingCount = 1
-			t.scheduleCollection()
-		}
+	if len(t.ids) == dynamicIDCount-1 {
 		return route.NoPort
 	}
+	count, _ := t.getCounter(&key)
 	if t.slots.Load() == nil {
 		t.slots.Store(new(nextHopSlots))
 		t.ids = map[route.NextHopKey]route.PortID{}
