@@ -14,6 +14,11 @@ the FIB, so a takeover continues it.
 **Options.** A reserve for host routes would lower the limit for the others, and leave the 10 minutes. Reuse at once would send the old
 prefix's packets along the new one's paths until the RIB has caught up.
 
+**A first version** let any number of host routes displace the others. A model that read it saw that a leak of host routes would then remove every
+subnet and the default route, so they displace others only up to half of the IDs (`TestLeakOfHostRoutesDisplacesNoSubnet`).
+
+**Open.** During a leak, a subnet that is withdrawn for over 1 s loses its ID to a leaked prefix, since nothing tells the two apart.
+
 **Cost.** Only above the limit: a sort of the routes at each computation, and 1 s until the new loopback has its route.
 
 **Tests.** `TestNewDestinationGetsAnIDDuringAndAfterALeak`. Backbone: `TestNewLoopbackIsRoutedAfterALeakIntoISIS`.

@@ -24,11 +24,14 @@ import (
 const (
 	// RetentionTime is how long a withdrawn destination keeps its ID.
 	RetentionTime = 10 * time.Minute
-	// minRetentionTime replaces it for an ID that another destination needs. The entries that name it have gone by then.
+	// minRetentionTime replaces it for an ID that another destination needs. By then only the entries that a covering
+	// route resolves name it, and those follow the new destination until the RIB has evaluated their paths again.
 	// minHostRetentionTime is that of a host route, and outlasts a session to it, which needs the result of FindLossTime.
 	minRetentionTime, minHostRetentionTime = time.Second, 10 * time.Second
 	// MaxCount is the number of IDs.
 	MaxCount = int(route.FirstDynamicNextHop - route.FirstRecursiveNextHop)
+	// maxPreferredHostCount exceeds the loopback addresses of any area, and keeps a leak of host routes from displacing the subnets.
+	maxPreferredHostCount = MaxCount / 2
 )
 
 // Update is the result of [Resolve].
@@ -89,24 +92,32 @@ func compareHostBits(a, b spf.Route) int {
 	return cmp.Compare(a.Prefix.Addr().BitLen()-a.Prefix.Bits(), b.Prefix.Addr().BitLen()-b.Prefix.Bits())
 }
 
-// sortByPriority returns a copy of routes with the host routes first. In each part, the destinations in use come
-// first, in the order of their IDs, so that only a host route displaces one, and takes the one that came last.
+// sortByPriority returns a copy of routes in this order: the host routes in use, new ones up to maxPreferredHostCount, the other
+// destinations in use by their IDs, and the rest. So only a host route displaces a destination, and takes the one that came last.
 func sortByPriority(current []fib.NextHop, routes []spf.Route) []spf.Route {
-	indexes := make(map[netip.Prefix]int, len(current))
-	for index, hop := range current {
-		if !hop.IsWithdrawn {
-			indexes[hop.Prefix] = index - MaxCount // It is below the 0 of the others.
+	byPrefix := make(map[netip.Prefix]spf.Route, len(routes))
+	for _, candidate := range routes {
+		byPrefix[candidate.Prefix] = candidate
+	}
+	var hosts, others []spf.Route
+	for _, hop := range current {
+		candidate, isRouted := byPrefix[hop.Prefix]
+		if !isRouted || hop.IsWithdrawn {
+			continue
+		}
+		delete(byPrefix, hop.Prefix)
+		if hop.Prefix.IsSingleIP() {
+			hosts = append(hosts, candidate)
+		} else {
+			others = append(others, candidate)
 		}
 	}
-	getRank := func(candidate spf.Route) int {
-		if candidate.Prefix.IsSingleIP() {
-			return indexes[candidate.Prefix] - 2*MaxCount
-		}
-		return indexes[candidate.Prefix]
+	added := slices.DeleteFunc(slices.Clone(routes), func(candidate spf.Route) bool { return !byPrefix[candidate.Prefix].Prefix.IsValid() })
+	slices.SortStableFunc(added, compareHostBits)
+	for len(added) > 0 && added[0].Prefix.IsSingleIP() && len(hosts) < maxPreferredHostCount {
+		hosts, added = append(hosts, added[0]), added[1:]
 	}
-	return slices.SortedStableFunc(slices.Values(routes), func(a, b spf.Route) int {
-		return cmp.Or(cmp.Compare(getRank(a), getRank(b)), compareHostBits(a, b))
-	})
+	return slices.Concat(hosts, others, added)
 }
 
 // reassignIDs gives added, which is not longer than withdrawn, the IDs of those whose minimum retention has ended.

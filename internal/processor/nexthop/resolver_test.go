@@ -125,3 +125,22 @@ func TestNewDestinationGetsAnIDDuringAndAfterALeak(t *testing.T) {
 	assertReachable(MaxCount, leak, loopback, fallback, added)
 	assertReachable(4, nil, loopback, fallback, added, subnet)
 }
+
+func TestLeakOfHostRoutesDisplacesNoSubnet(t *testing.T) {
+	routes := []spf.Route{newRoute("0.0.0.0/0", 2), newRoute("198.51.100.0/24", 2), newRoute("192.0.2.1/32", 2)}
+	var leak []spf.Route
+	for index := range MaxCount + 100 {
+		leak = append(leak, newRoute(fmt.Sprintf("10.0.%d.%d/32", index>>8, index&255), 3))
+	}
+	hops, now := map[route.PortID]fib.NextHop{}, time.Now()
+	resolveUntilStable(t, hops, routes, &now)
+	for range 2 {
+		isReachable := resolveUntilStable(t, hops, slices.Concat(leak, routes), &now)
+		for _, expected := range routes {
+			if !isReachable[expected.Prefix] || len(isReachable) != MaxCount {
+				t.Fatalf("%s is reachable: %t, among %d, expected it among %d",
+					expected.Prefix, isReachable[expected.Prefix], len(isReachable), MaxCount)
+			}
+		}
+	}
+}
