@@ -12,7 +12,9 @@ import (
 // The prefixes need 1,000 multipath sets more than the router has. A quiet switchover must leave each set where it is.
 func TestSwitchoverAtMultipathSetLimitChangesNoEntry(t *testing.T) { checkSwitchoverWithSets(t, 9192) }
 
-func TestSwitchoverAtMultipathSetLimitChangesNoEntryControl(t *testing.T) { checkSwitchoverWithSets(t, 8000) }
+func TestSwitchoverAtMultipathSetLimitChangesNoEntryControl(t *testing.T) {
+	checkSwitchoverWithSets(t, 8000)
+}
 
 func checkSwitchoverWithSets(t *testing.T, prefixCount int) {
 	const setLimit, clientCount, switchoverCount = 8192, 128, 3
