@@ -12,9 +12,6 @@ import (
 	"nsfr/internal/wire/route"
 )
 
-// serviceRPKI carries the RPKI records to the standby processor.
-const serviceRPKI fabric.Service = "rpki"
-
 // startRPKI loads the stored records, which the first RIB needs.
 func (p *processor) startRPKI(ctx context.Context, stateDirectory string) {
 	dial := func(ctx context.Context, cache netip.AddrPort) (net.Conn, error) {
@@ -24,12 +21,18 @@ func (p *processor) startRPKI(ctx context.Context, stateDirectory string) {
 	p.rpki.StartStorage(ctx)
 }
 
-// serveRPKI is the handler of serviceRPKI.
-func (p *processor) serveRPKI(connection net.Conn, _ fabric.Member) { p.rpki.ServeStandby(connection) }
+// handleRPKIServices needs the node.
+func (p *processor) handleRPKIServices() {
+	serveStandby := func(connection net.Conn, _ fabric.Member) { p.rpki.ServeStandby(connection) }
+	p.endpoint.Handle(rpki.ServiceRecords, p.node.CloseWithPeerProcess(serveStandby))
+	p.endpoint.Handle(rpki.ServiceOffer, func(connection net.Conn, _ fabric.Member) { p.rpki.ServeOffer(connection) })
+}
 
 // followRPKI precedes the copy of the paths, whose classes depend on the records.
 func (p *processor) followRPKI(ctx context.Context, epoch fabric.Epoch) {
-	dial := func(ctx context.Context) (net.Conn, error) { return p.endpoint.Dial(ctx, epoch.Holder(), serviceRPKI) }
+	dial := func(ctx context.Context, service fabric.Service) (net.Conn, error) {
+		return p.endpoint.Dial(ctx, epoch.Holder(), service)
+	}
 	waitForRecords := p.rpki.StartStandby(ctx, dial)
 	if current := p.compiled.Load(); current != nil && len(current.RPKI.Caches) > 0 {
 		waitForRecords()

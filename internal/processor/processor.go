@@ -198,7 +198,7 @@ func run(ctx context.Context, options Options, threads heartbeatThreads, serve f
 	defer p.node.Watch("import or export", stepTimeout, p.getStepProgress)()
 	endpoint.Handle(fabric.ServiceRelay, p.acceptRelay)
 	endpoint.Handle(fabric.ServiceReplication, p.node.CloseWithPeerProcess(p.serveStandby))
-	endpoint.Handle(serviceRPKI, p.node.CloseWithPeerProcess(p.serveRPKI))
+	p.handleRPKIServices()
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.waitForExit(ctx, options.Shutdown) })

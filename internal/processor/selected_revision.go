@@ -1,6 +1,7 @@
 package processor
 
 import (
+	"slices"
 	"time"
 
 	"nsfr/internal/config"
@@ -103,9 +104,13 @@ func (c *compiledConfig) hasSameSelection(previous *compiledConfig) bool {
 
 // hasSameImportRules compares a neighbor of c, after, with the same one of previous, before.
 func (c *compiledConfig) hasSameImportRules(after *config.Neighbor, previous *compiledConfig, before *config.Neighbor) bool {
+	importPolicy := c.policies.GetImportPolicy(after)
+	if importPolicy.UsesRPKI() && !slices.Equal(c.RPKI.Caches, previous.RPKI.Caches) {
+		return false
+	}
 	return after.AS == before.AS && after.Port == before.Port && *after.EnforceFirstAS == *before.EnforceFirstAS &&
 		*after.EnforceLinkNextHop == *before.EnforceLinkNextHop && c.drainsImport(after) == previous.drainsImport(before) &&
-		c.policies.GetImportPolicy(after).GetFingerprint() == previous.policies.GetImportPolicy(before).GetFingerprint()
+		importPolicy.GetFingerprint() == previous.policies.GetImportPolicy(before).GetFingerprint()
 }
 
 // selectsLike reports whether c would have chosen each source that revision has chosen, and that c still

@@ -18,7 +18,7 @@ or a switchover announced them again, and kept them while the cache was down.
 
 The connection for the records now also ends when another process has replaced the standby, since a machine that loses power closes no socket.
 
-**Cost.** Beside a stopped standby each change of records takes 5 s instead of 0.5 s. A dead one delays nothing.
+**Cost.** Beside a stopped standby the first change of records takes 5 s instead of 0.5 s. A dead one delays nothing.
 
 **Tests.** `router/TestSwitchoverRevertsRPKIRecords`, `router/TestTakeoverRestoresInvalidRoute`, `rpki.TestStandbyIsReadyOnlyWithTheRecordsOfTheRoutes` and the
 simulator's event `change-rpki-records`. The first two stop the standby until the routes are withdrawn, which now takes 5 s. The third checks both sides of that limit.
@@ -27,8 +27,8 @@ With the 500 ms restored and readiness ignoring the records, 11 of 600 seeds of 
 ## Open: a processor that was down
 
 A processor that was down during a change starts with the records of its disk. If the other one dies before it has copied the newer ones, it announces the
-routes that those make invalid until a cache answers, and its records replace the newer ones on the other disk. A model that read 00381d8b suspected this, and
+routes that those make invalid until a cache answers or the other processor returns. A model that read 00381d8b suspected this, and
 `router/TestProcessorWithOlderRPKIRecordsAnnouncesNoInvalidRoute` shows it as an expected failure.
 
-No fix has been tried. The returning processor could offer its newer records, which would shorten the leak but not prevent it. Preventing it needs a version
-of the records on the cards, so that a successor knows that its own are older and announces nothing new meanwhile.
+The returning processor now [offers its newer records](restart-prefers-older-rpki-records.md), which ends the leak but does not prevent it. Preventing it needs a version
+of the records on the cards, so that a successor knows that its own are older and announces nothing new meanwhile. That has not been tried.

@@ -1,6 +1,7 @@
 package rpki
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,35 +31,57 @@ const (
 	redialInterval = 50 * time.Millisecond
 )
 
+// The fabric services that a standby dials.
+const (
+	ServiceRecords fabric.Service = "rpki"
+	ServiceOffer   fabric.Service = "rpki-offer"
+)
+
+// DialFunc connects to a service of the active processor.
+type DialFunc func(context.Context, fabric.Service) (net.Conn, error)
+
 // The active processor sends each snapshot whole, and the standby acknowledges it once its own routes follow it.
 const (
 	frameSnapshot fabric.FrameType = iota + 1
 	frameAcknowledgement
+	frameOffer
+	frameOfferAnswer
 )
 
 // sink is the file or a standby. Service.mutex guards it.
 type sink struct {
 	held      *snapshot
 	isStandby bool
+	// writeTime is the start of the write in progress, or zero.
+	writeTime time.Time
 }
 
-// distribute returns once every sink holds next or has exceeded its timeout.
-func (s *Service) distribute(ctx context.Context, next *snapshot) {
-	s.edit(func() { s.latest = next })
-	waitForSinks := func(isStandby bool, timeout time.Duration) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		s.waitUntil(ctx, func() bool {
-			return !s.hasSink(func(fed *sink) bool { return fed.isStandby == isStandby && fed.held != next })
-		})
+// getDeadline counts from the start of the write in progress, so that a sink which hangs delays only one change.
+func (k *sink) getDeadline() time.Time {
+	timeout := fileTimeout
+	if k.isStandby {
+		timeout = copyTimeout
 	}
-	waitForSinks(false, fileTimeout)
-	waitForSinks(true, copyTimeout)
+	return cmp.Or(k.writeTime, time.Now()).Add(timeout)
 }
 
-// hasSink needs the mutex.
-func (s *Service) hasSink(isMatch func(*sink) bool) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(s.sinks)), isMatch)
+// distribute returns once every sink holds next or has passed its deadline.
+func (s *Service) distribute(ctx context.Context, next *snapshot) {
+	var waits []func()
+	s.edit(func() {
+		s.latest = next
+		for fed := range s.sinks {
+			deadline := fed.getDeadline()
+			waits = append(waits, func() {
+				ctx, cancel := context.WithDeadline(ctx, deadline)
+				defer cancel()
+				s.waitUntil(ctx, func() bool { return fed.held == next || !s.sinks[fed] })
+			})
+		}
+	})
+	for _, waitForSink := range waits {
+		waitForSink()
+	}
 }
 
 // CheckStandby returns an error while a takeover could return routes to older records.
@@ -66,7 +89,8 @@ func (s *Service) CheckStandby() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.current.Load()
-	if len(s.caches) == 0 || s.hasSink(func(fed *sink) bool { return fed.isStandby && (fed.held == current || fed.held == s.latest) }) {
+	isCurrent := func(fed *sink) bool { return fed.isStandby && (fed.held == current || fed.held == s.latest) }
+	if len(s.caches) == 0 || slices.ContainsFunc(slices.Collect(maps.Keys(s.sinks)), isCurrent) {
 		return nil
 	}
 	return errors.New("the standby does not have the current RPKI records yet")
@@ -85,6 +109,7 @@ func (s *Service) feedSink(ctx context.Context, fed *sink, write func(data []byt
 		if !s.waitUntil(ctx, isDue) {
 			return ctx.Err()
 		}
+		s.edit(func() { fed.writeTime = time.Now() })
 		data, err := latest.encode(time.Now())
 		if err == nil {
 			err = write(data)
@@ -92,7 +117,7 @@ func (s *Service) feedSink(ctx context.Context, fed *sink, write func(data []byt
 		if err != nil {
 			return err
 		}
-		s.edit(func() { fed.held = latest })
+		s.edit(func() { fed.held, fed.writeTime = latest, time.Time{} })
 	}
 }
 
@@ -158,7 +183,7 @@ func (s *Service) ServeStandby(connection net.Conn) {
 
 // StartStandby follows the active processor, to which dial connects, until ctx ends.
 // The returned function waits for that processor's records, for at most copyTimeout.
-func (s *Service) StartStandby(ctx context.Context, dial func(context.Context) (net.Conn, error)) (waitForRecords func()) {
+func (s *Service) StartStandby(ctx context.Context, dial DialFunc) (waitForRecords func()) {
 	received := make(chan struct{})
 	go s.followActive(ctx, dial, sync.OnceFunc(func() { close(received) }))
 	return func() {
@@ -171,9 +196,12 @@ func (s *Service) StartStandby(ctx context.Context, dial func(context.Context) (
 	}
 }
 
-func (s *Service) followActive(ctx context.Context, dial func(context.Context) (net.Conn, error), onReceived func()) {
+func (s *Service) followActive(ctx context.Context, dial DialFunc, onReceived func()) {
+	if err := s.offerRecords(ctx, dial); err != nil {
+		s.logger.Debug("the offer of the RPKI records to the active processor failed", "error", err)
+	}
 	for {
-		connection, err := dial(ctx)
+		connection, err := dial(ctx, ServiceRecords)
 		if err == nil {
 			err = s.receiveSnapshots(ctx, connection, onReceived)
 		}
@@ -188,12 +216,9 @@ func (s *Service) receiveSnapshots(ctx context.Context, connection net.Conn, onR
 	defer tcp.Unwrap(connection).Close()
 	defer context.AfterFunc(ctx, func() { tcp.Unwrap(connection).Close() })()
 	for {
-		frameType, data, err := fabric.ReadFrame(connection, nil)
+		data, err := readSnapshotFrame(connection)
 		if err != nil {
 			return err
-		}
-		if frameType != frameSnapshot {
-			return fmt.Errorf("frame has type %d, expected %d", frameType, frameSnapshot)
 		}
 		decode := func(current *snapshot) (*snapshot, error) {
 			return decodeSnapshot(data, time.Now(), false, current.table)
@@ -206,4 +231,12 @@ func (s *Service) receiveSnapshots(ctx context.Context, connection net.Conn, onR
 			return err
 		}
 	}
+}
+
+func readSnapshotFrame(connection net.Conn) ([]byte, error) {
+	frameType, data, err := fabric.ReadFrame(connection, nil)
+	if err == nil && frameType != frameSnapshot {
+		err = fmt.Errorf("frame has type %d, expected %d", frameType, frameSnapshot)
+	}
+	return data, err
 }

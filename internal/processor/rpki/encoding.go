@@ -25,11 +25,12 @@ type snapshotHeader struct {
 	Time          time.Time
 	Slots         [config.MaximumCacheCount]Version
 	RecordCount   int
+	Generation    int64
 }
 
 func (s *snapshot) encode(now time.Time) ([]byte, error) {
 	records := s.table.tree.GetEntries()
-	header, err := json.Marshal(snapshotHeader{formatVersion, now, s.shiftTimes(now, now.Round(0)), len(records)})
+	header, err := json.Marshal(snapshotHeader{formatVersion, now, s.shiftTimes(now, now.Round(0)), len(records), s.generation})
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +76,7 @@ func decodeSnapshot(data []byte, now time.Time, isStored bool, known *Table) (*s
 	if err != nil {
 		return nil, err
 	}
-	decoded := &snapshot{table: table, slots: header.Slots}
+	decoded := &snapshot{table: table, slots: header.Slots, generation: header.Generation}
 	writeTime := now
 	if isStored {
 		writeTime = now.Add(-max(now.Sub(header.Time), 0))

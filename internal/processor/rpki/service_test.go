@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/config"
 	"nsfr/internal/wire/route"
 	"nsfr/internal/wire/rtr"
@@ -93,9 +94,9 @@ func (p *testProcessor) activate() *testProcessor {
 // follow returns the function that ends the role.
 func (p *testProcessor) follow(active *testProcessor) (stop func()) {
 	ctx, cancel := context.WithCancel(p.ctx)
-	p.StartStandby(ctx, func(context.Context) (net.Conn, error) {
+	p.StartStandby(ctx, func(_ context.Context, service fabric.Service) (net.Conn, error) {
 		local, remote := net.Pipe()
-		go active.ServeStandby(remote)
+		go map[fabric.Service]func(net.Conn){ServiceRecords: active.ServeStandby, ServiceOffer: active.ServeOffer}[service](remote)
 		return local, nil
 	})()
 	return cancel
@@ -392,6 +393,27 @@ func TestRemovedCacheLeavesTheRoutesOnlyWithItsRevision(t *testing.T) {
 			n.t.Errorf("the commit had the records %x, expected %x", committed, p.GetTable().digest)
 		}
 	})
+}
+
+func TestNewerRecordsOfTheStandbyReplaceOnlyStoredOnes(t *testing.T) {
+	for _, hasCacheAnswered := range []bool{false, true} {
+		runWithNetwork(t, func(n *testNetwork) {
+			previous := n.startProcessor(n.t.TempDir(), cacheAddresses[0]).activate()
+			n.accept(0).respond(1, 2)
+			previous.kill()
+			synctest.Wait()
+			successor, expected := n.startProcessor(n.t.TempDir(), cacheAddresses[0]).activate(), []uint32{1, 2}
+			returned := n.startProcessor(previous.directory, cacheAddresses[0])
+			if hasCacheAnswered {
+				returned.current.Load().generation += time.Hour.Nanoseconds() // Its machine's clock is ahead.
+				n.accept(0).respond(3)
+				expected = []uint32{3}
+			}
+			returned.follow(successor)
+			successor.assertOrigins(expected...)
+			returned.assertOrigins(expected...)
+		})
+	}
 }
 
 func TestDamagedFileIsIgnored(t *testing.T) {

@@ -24,6 +24,10 @@ type snapshot struct {
 	table *Table
 	// slots has the zero value for each free bit of Authorization.cacheMask.
 	slots [config.MaximumCacheCount]Version
+	// generation grows with each response of a cache, and is at least its Unix time in nanoseconds. It is 0 if unknown.
+	generation int64
+	// isFromCache is set if this process has received the last response itself.
+	isFromCache bool
 }
 
 // change is one prefix PDU.
@@ -105,6 +109,7 @@ func (s *snapshot) applyResponse(received *response, caches []netip.AddrPort) (*
 		slot = next.findSlot(netip.AddrPort{})
 	}
 	next.slots[slot] = received.Version
+	next.generation, next.isFromCache = max(s.generation+1, received.UpdateTime.UnixNano()), true
 	if received.isIncremental && len(received.changes) == 0 {
 		return &next, nil
 	}
