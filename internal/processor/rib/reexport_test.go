@@ -101,11 +101,23 @@ func TestSuccessorSendsLatestChangesBeforeReexport(t *testing.T) {
 	}
 }
 
+// blockCompactor queues every Adj-RIB-In without waking the compactor, so that no later request does. Virtual
+// time would stand still while the compactor waits for the selection lock, whose holder may sleep in the FIB.
+func (s *testStandby) blockCompactor() {
+	c := &s.importer.compactor
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, neighbor := range s.neighbors {
+		c.queue = append(c.queue, neighbor.received[:]...)
+	}
+}
+
 // A lost feed leaves the standby a pass of many rounds, each of which the cards take a second to accept.
 func TestPromotionDoesNotWaitForLongPass(t *testing.T) {
 	prefixes := makePrefixes(0, reexportedCount)
 	runWithStandby(t, prefixes, func(t *testing.T, r *testRouter, s *testStandby) {
 		blockReselector(t.Context(), s.RIB)
+		s.blockCompactor()
 		s.runBetweenBatches(func() { s.coreCount = 1 })
 		reexportCommits["import"](s.neighbors, 1)
 		added, outdatedCount := makePrefixes(reexportedCount, 1)[0], 0

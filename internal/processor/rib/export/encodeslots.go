@@ -33,13 +33,13 @@ func (x *streamExporter) runEncodeTask(out *adjRIBOut, priority priority) (hasPr
 			hasProgressed = out.claimWithdrawals(e)
 			return hasProgressed
 		})
-		if err != nil || !hasProgressed {
+		if err != nil {
 			return hasProgressed, err
 		}
-		// While bulk output has credit, the next task would spill a batch that has not begun.
+		// Another member may have claimed them meanwhile. While bulk output has credit, the next task would spill that batch.
 		task = out.takeUrgentChunk(x.writeSize)
 	}
-	return true, x.runTask(out, &task)
+	return hasProgressed || task.kind != taskNone, x.runTask(out, &task)
 }
 
 // encodeInSlot releases the caller's slot. The request keeps its ticket if the stream got another batch meanwhile.
@@ -73,12 +73,13 @@ func (x *streamExporter) waitForEncodeSlot(ctx context.Context, blocked []*adjRI
 	return x.encodeInSlot(out)
 }
 
-// takeUrgentChunk replaces a taskEncode. It returns taskNone unless an encoded urgent batch is queued.
+// takeUrgentChunk replaces a taskEncode. It returns taskNone unless an urgent batch is queued.
+// The member must wait for one that is still being encoded, because the end of that wakes nobody.
 func (out *adjRIBOut) takeUrgentChunk(size int) exportTask {
 	t := out.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if queue := out.queues[priorityUrgent]; len(queue) == 0 || !queue[0].batch.isEncoded() || t.isSuspended {
+	if len(out.queues[priorityUrgent]) == 0 || t.isSuspended {
 		return exportTask{}
 	}
 	out.isUrgent = true
