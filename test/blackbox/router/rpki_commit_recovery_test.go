@@ -22,7 +22,10 @@ func runRecoveryAfterCacheRemoval(t *testing.T, crashDelay time.Duration) {
 	observer := r.addSpeaker(64503, speakerOptions{})
 	policies := r.config["policies"].(fields)
 	policies["prefer-valid"] = []fields{
-		{"match": fields{"rpki": "valid"}, "set": fields{"local_preference": 200, "add_communities": []string{"64500:1"}}, "action": "accept"},
+		{
+			"match": fields{"rpki": "valid"}, "action": "accept",
+			"set": fields{"local_preference": 200, "add_communities": []string{"64500:1"}},
+		},
 		{"set": fields{"add_communities": []string{"64500:1"}}, "action": "accept"},
 	}
 	policies["first-feed"] = []fields{{"match": fields{"communities": []string{"64500:1"}}, "action": "accept"}}
