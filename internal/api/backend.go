@@ -76,6 +76,8 @@ type Backend interface {
 	// FindCommit returns the revision that an earlier attempt of request created. It
 	// returns ErrConflict if a different request has used request.RequestID.
 	FindCommit(ctx context.Context, request PlannedCommit) (revision Revision, found bool, err error)
+	// WaitUntilStored returns nil once revision, which is in effect, may be acknowledged, and otherwise ErrOutcomeUnknown.
+	WaitUntilStored(ctx context.Context, revision uint64) error
 	// Commit replicates request.Text, which the server has validated. It returns
 	// ErrRefused or ErrConflict only if nothing was or will be applied. A
 	// repeated RequestID returns the revision of the first attempt.

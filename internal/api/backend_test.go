@@ -126,6 +126,8 @@ func (b *memoryBackend) GetConfigHistory(context.Context) (history []Revision, e
 	return history, nil
 }
 
+func (*memoryBackend) WaitUntilStored(context.Context, uint64) error { return nil }
+
 func (b *memoryBackend) FindCommit(ctx context.Context, request PlannedCommit) (Revision, bool, error) {
 	history, err := b.GetConfigHistory(ctx)
 	for _, revision := range history {

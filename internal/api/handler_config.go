@@ -305,7 +305,7 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 	case err != nil:
 		return CommitResult{}, err
 	case len(plan.diff.Changes) == 0:
-		return commitUnchanged(request, plan)
+		return h.commitUnchanged(ctx, request, plan)
 	}
 	revision, err := h.backend.Commit(ctx, planned)
 	if errors.Is(err, ErrConflict) {
@@ -330,11 +330,14 @@ func (h *processorHandler) attemptCommit(ctx context.Context, request CommitRequ
 }
 
 // commitUnchanged answers a request for the settings that plan.committed already has.
-// It has no effect, and leaves a pending rollback in place.
-func commitUnchanged(request CommitRequest, plan commitPlan) (CommitResult, error) {
+// It has no effect, and leaves a pending rollback in place. Its success acknowledges that revision, whose own commit may have failed.
+func (h *processorHandler) commitUnchanged(ctx context.Context, request CommitRequest, plan commitPlan) (CommitResult, error) {
 	committed := plan.committed
 	if request.ExpectedRevision != 0 && request.ExpectedRevision != committed.Revision {
 		return CommitResult{}, Errorf(ErrConflict, "the committed revision is %d, not the expected %d", committed.Revision, request.ExpectedRevision)
+	}
+	if err := h.backend.WaitUntilStored(ctx, committed.Revision); err != nil {
+		return CommitResult{}, err
 	}
 	return CommitResult{Revision: committed, Unchanged: true, Warnings: plan.warnings}, nil
 }

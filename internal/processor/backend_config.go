@@ -80,6 +80,10 @@ func (p *processor) FindCommit(ctx context.Context, request api.PlannedCommit) (
 	return describeRevision(entry, p.node.GetStatus()), found, convertError(err)
 }
 
+func (p *processor) WaitUntilStored(ctx context.Context, revision uint64) error {
+	return convertError(p.node.WaitUntilStored(ctx, revision))
+}
+
 func (p *processor) Commit(ctx context.Context, request api.PlannedCommit) (api.Revision, error) {
 	converted := convertCommit(request)
 	if err := p.checkProtocolVersion(converted.Text); err != nil {

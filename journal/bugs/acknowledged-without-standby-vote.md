@@ -12,6 +12,8 @@
      active processor dies after both have stored it (`router/TestCommitIsRetriedAfterPowerLossOfActiveControl`). Rejected by reasoning.
   2. Let a restore take the backup's latest snapshot. That may be a refused commit, and it does nothing for three machines.
   3. Remember what each processor has stored (**chosen**). It changes no message.
+- **A gap in 26182a2a**, found by another model: the same file, committed again with a new request ID, got "No changes" and succeeded, and the revision could still be lost.
+  That answer now waits for both votes too (`router/TestRepeatedCommitAfterStandbyFailure`). A fleet rollout's "needs no change" comes from a diff, which is a read, and does not.
 - **Cost:** None without a fault. A commit whose standby fails in the last step is in effect but unknown until the standby returns. If that takes over 30 s, the command
   fails and prints the request ID.
 - **Tests:** `router/TestOldCardDiskAfterStandbyFailureInCommit`, `router/TestRestoreOfBackupOfDeadStandby`, `router/TestRestoreOfBackupOfStalledStandby`,

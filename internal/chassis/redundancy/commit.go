@@ -117,16 +117,21 @@ func (n *Node) FindAttempt(ctx context.Context, request configstore.Request) (ea
 	if !found || err != nil {
 		return earlier, found, err
 	}
-	n.mutex.Lock()
-	isVolatile := earlier.Revision > n.machine.GetCommitted().Snapshot.Revision
-	n.mutex.Unlock()
-	if isVolatile {
-		return configstore.Entry{}, false, fmt.Errorf("%w: revision %d: %w", ErrOutcomeUnknown, earlier.Revision, errRollbackVolatile)
-	}
-	if err := n.waitForProcessorVotes(ctx, earlier.Revision); err != nil {
+	if err := n.WaitUntilStored(ctx, earlier.Revision); err != nil {
 		return configstore.Entry{}, false, err
 	}
 	return earlier, true, nil
+}
+
+// WaitUntilStored returns nil once revision, which is in effect, may be acknowledged. Every error matches ErrOutcomeUnknown.
+func (n *Node) WaitUntilStored(ctx context.Context, revision uint64) error {
+	n.mutex.Lock()
+	isVolatile := revision > n.machine.GetCommitted().Snapshot.Revision
+	n.mutex.Unlock()
+	if isVolatile {
+		return fmt.Errorf("%w: revision %d: %w", ErrOutcomeUnknown, revision, errRollbackVolatile)
+	}
+	return n.waitForProcessorVotes(ctx, revision)
 }
 
 // waitForProcessorVotes precedes every acknowledgment. A majority need not include the processors, but a backup
