@@ -19,7 +19,8 @@
   applied to one machine with one or two cards. The second version took one processor and a majority for proof that a version was never acknowledged. With an odd number of
   cards that processor can be the bad disk, and the cards can lag.
 - **Cost:** Each start of a process reads the processors' current snapshots. On three machines a respawn now asks the other supervisors, and waits up to 1 s if neither answers.
-  If a processor dies just after it has stored an unpublished vote, and the cards then boot while the other processor is absent, the cards wait for that machine. None of this was timed.
+  If a processor dies just after it has stored a vote that no other process has, and the cards then boot while the other processor is absent, the cards wait for that machine,
+  although no disk is bad: the votes are those of abandoned cards beside an acknowledged commit. None of this was timed.
   A supervisor of 00381d8b reports no votes, so its disks are no evidence until it is upgraded.
 - **Tests:** `router/TestAbandonedProcessorDiskBesideAbsentMachine`, `router/TestCardMachineWithAbandonedDisk`, `router/TestBootWithLongerForkWithoutFileTimes`.
   `supervisor.TestBootKeepsAcknowledgedCommit` is the model check. It draws elections, commits, interrupted commits, restores and starts from older copies, and boots
