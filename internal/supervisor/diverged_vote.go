@@ -98,7 +98,9 @@ type voteComparison struct {
 	// conflicting are those of lackingVersion whose snapshot is not an ancestor of the vote's, or that are in storedLater.
 	// Those have stored another snapshot after the vote was stored, so the router has continued without it.
 	conflicting, storedLater fabric.MemberSet
-	hasSnapshot              bool
+	// interrupted are those of conflicting that look like a processor which has failed in a commit, before the vote's election.
+	interrupted fabric.MemberSet
+	hasSnapshot bool
 }
 
 func (s diskSurvey) compareVote(member fabric.Member) voteComparison {
@@ -130,6 +132,10 @@ func (s diskSurvey) compareVote(member fabric.Member) voteComparison {
 			result.conflicting, result.storedLater = result.conflicting.With(other), result.storedLater.With(other)
 		case redundancy.IsForked(version.Snapshot, snapshot, s.lineages):
 			result.conflicting = result.conflicting.With(other)
+			isSuccessor := snapshot.Revision == version.Snapshot.Revision+1 && slices.Contains(stored.Snapshots, version.Snapshot)
+			if isSuccessor && stored.StoreTime != 0 && stored.StoreTime < own.StoreTime {
+				result.interrupted = result.interrupted.With(other)
+			}
 		}
 	}
 	return result
@@ -171,9 +177,10 @@ func (s diskSurvey) judgeVote(member fabric.Member, isReplaced bool) verdict {
 	case s.isUnpublished(comparison, 0, isReplaced),
 		mayReplaceCommit(comparison.conflicting) && s.isOutvoted(comparison, member, isReplaced):
 		return verdictDiverged
-	case comparison.pending != 0 && mayReplaceCommit(comparison.conflicting|comparison.pending):
+	case comparison.pending != 0 && mayReplaceCommit(comparison.conflicting&^comparison.interrupted|comparison.pending):
 		return verdictDisputed
-	case s.isUnpublished(comparison, comparison.pending, isReplaced):
+	case comparison.pending != 0 && mayReplaceCommit(comparison.conflicting|comparison.pending),
+		s.isUnpublished(comparison, comparison.pending, isReplaced):
 		return verdictUnrefuted
 	}
 	return verdictValid

@@ -15,7 +15,11 @@ import (
 	"nsfr/internal/config"
 )
 
-var modelHistoryID = redundancy.HistoryID{1}
+var (
+	modelHistoryID = redundancy.HistoryID{1}
+	modelAddress   = netip.MustParseAddr("127.0.0.2")
+	modelMachines  = config.Machines{Processor0: modelAddress, Processor1: modelAddress.Next(), Cards: modelAddress.Next().Next()}
+)
 
 // modelState is the disks of a router at one moment, and what it had acknowledged by then.
 type modelState struct {
@@ -266,12 +270,25 @@ func (r *faultedRouter) checkBoot(seed uint64) bool {
 	return true
 }
 
+// Processor 0 has failed just after it had stored its vote, and processor 1 has continued. No disk is bad.
+func TestBootAfterInterruptedCommitNeedsNoThirdMachine(t *testing.T) {
+	m := newDiskModel(t, 1, config.Chassis{CardCount: 8, Machines: modelMachines})
+	m.electProcessor(m.Perm(len(m.disks)))
+	committed := m.disks[0].Vote.Version.Snapshot
+	m.publishSnapshot(m.createSuccessor(), []int{0})
+	failedDisk := m.disks[0]
+	m.electProcessor([]int{1, 2, 3, 4, 5, 6, 7, 8, 9})
+	m.disks[0] = failedDisk
+	router := m.injectFaults([]diskFault{faultNone, faultSlow, faultNone})
+	if id := router.startProcesses(router.answers); id != committed {
+		t.Errorf("%d processes boot with revision %d, expected %d", router.started.Len(), id.Revision, committed.Revision)
+	}
+}
+
 // TestBootKeepsAcknowledgedCommit tries every subset of old, empty and slow disks after seeded histories. With eight
 // cards on one machine it draws the subsets.
 func TestBootKeepsAcknowledgedCommit(t *testing.T) {
 	const maximumCombinationCount = 4096
-	address := netip.MustParseAddr("127.0.0.2")
-	machines := config.Machines{Processor0: address, Processor1: address.Next(), Cards: address.Next().Next()}
 	for _, test := range []struct {
 		chassis   config.Chassis
 		seedCount uint64
@@ -280,9 +297,9 @@ func TestBootKeepsAcknowledgedCommit(t *testing.T) {
 		{config.Chassis{CardCount: 2}, 200},
 		{config.Chassis{CardCount: 4}, 30},
 		{config.Chassis{CardCount: 8}, 20},
-		{config.Chassis{CardCount: 1, Machines: machines}, 300},
-		{config.Chassis{CardCount: 3, Machines: machines}, 200},
-		{config.Chassis{CardCount: 8, Machines: machines}, 100},
+		{config.Chassis{CardCount: 1, Machines: modelMachines}, 300},
+		{config.Chassis{CardCount: 3, Machines: modelMachines}, 200},
+		{config.Chassis{CardCount: 8, Machines: modelMachines}, 100},
 	} {
 		faultsLength := fabric.ProcessorCount + test.chassis.CardCount
 		if test.chassis.HasMachines() {

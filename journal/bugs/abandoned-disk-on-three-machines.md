@@ -18,9 +18,12 @@
   seven layouts. An acknowledged commit may be on only 6 of 10 disks, and the bad disk may have been one of them, so the rest are no majority. On 00381d8b that also
   applied to one machine with one or two cards. The second version took one processor and a majority for proof that a version was never acknowledged. With an odd number of
   cards that processor can be the bad disk, and the cards can lag.
+- **A regression of 22f47465**, found by another model's reading: a processor died just after it had stored a vote that no other process had, and the other continued. A boot without
+  that other machine then left the cards waiting, with no bad disk. The votes are those of abandoned cards beside one acknowledged commit, so only the times can tell. A vote is now
+  undisputed if it was stored after the processor's, and names its direct predecessor (`supervisor.TestBootAfterInterruptedCommitNeedsNoThirdMachine`). That is option 3 for this one case:
+  it errs only with an abandoned disk, an absent machine and a wrong clock together. If the processor's clock is ahead, the cards still wait.
 - **Cost:** Each start of a process reads the processors' current snapshots. On three machines a respawn now asks the other supervisors, and waits up to 1 s if neither answers.
-  If a processor dies just after it has stored a vote that no other process has, and the cards then boot while the other processor is absent, the cards wait for that machine,
-  although no disk is bad: the votes are those of abandoned cards beside an acknowledged commit. None of this was timed.
+  None of this was timed.
   A supervisor of 00381d8b reports no votes, so its disks are no evidence until it is upgraded.
 - **Tests:** `router/TestAbandonedProcessorDiskBesideAbsentMachine`, `router/TestCardMachineWithAbandonedDisk`, `router/TestBootWithLongerForkWithoutFileTimes`.
   `supervisor.TestBootKeepsAcknowledgedCommit` is the model check. It draws elections, commits, interrupted commits, restores and starts from older copies, and boots
