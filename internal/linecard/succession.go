@@ -171,6 +171,7 @@ func (s *succession) receiveBFD() error {
 			}
 		}
 	}
+	s.engine.Resume()
 	reachStep(handover.NewReady)
 	return nil
 }

@@ -36,7 +36,7 @@ func (e *Engine) Suspend() *EngineState {
 	return &EngineState{key: e.key, sessions: slices.Clone(e.sessions)}
 }
 
-// Resume undoes Suspend.
+// Resume undoes Suspend, or follows the last Inherit.
 func (e *Engine) Resume() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -64,6 +64,7 @@ func repeatPackets(sessions []*Session, now monotonic.Time) (next monotonic.Time
 }
 
 // Inherit continues the session of state that has discriminator. pathFailed is its SessionConfig.PathFailed.
+// No cycle uses it until Resume, which takes time in proportion to all sessions.
 // It precedes the first cycle and any AddSession.
 func (e *Engine) Inherit(state *EngineState, discriminator uint32, pathFailed *atomic.Bool) (_ *Session, err error) {
 	e.mutex.Lock()
@@ -79,6 +80,5 @@ func (e *Engine) Inherit(state *EngineState, discriminator uint32, pathFailed *a
 	}
 	pathFailed.Store(session.isFlagSet)
 	e.sessions = append(e.sessions, session)
-	e.publishSessions()
 	return session, nil
 }

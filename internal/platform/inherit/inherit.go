@@ -7,6 +7,7 @@
 package inherit
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -22,8 +23,10 @@ type Descriptor struct {
 // registry keeps its lists in the order of opening, so that descriptors with one name keep their roles.
 var registry struct {
 	sync.Mutex
-	isEnabled          bool
-	offered, inherited []Descriptor
+	isEnabled bool
+	offered   []Descriptor
+	// inherited has the numbers by name, since a card with many ports takes thousands while its sessions wait.
+	inherited map[string][]int
 }
 
 // Enable precedes the first socket of a process that may get a successor.
@@ -43,20 +46,24 @@ func isEnabled() bool {
 func Add(descriptors []Descriptor) {
 	registry.Lock()
 	defer registry.Unlock()
-	registry.inherited = append(registry.inherited, descriptors...)
+	if registry.inherited == nil {
+		registry.inherited = map[string][]int{}
+	}
+	for _, descriptor := range descriptors {
+		registry.inherited[descriptor.Name] = append(registry.inherited[descriptor.Name], descriptor.Number)
+	}
 }
 
 // Take returns the first inherited descriptor with name, which the caller then owns.
 func Take(name string) (number int, isFound bool) {
 	registry.Lock()
 	defer registry.Unlock()
-	index := slices.IndexFunc(registry.inherited, func(d Descriptor) bool { return d.Name == name })
-	if index < 0 {
+	numbers := registry.inherited[name]
+	if len(numbers) == 0 {
 		return 0, false
 	}
-	number = registry.inherited[index].Number
-	registry.inherited = slices.Delete(registry.inherited, index, index+1)
-	return number, true
+	registry.inherited[name] = numbers[1:]
+	return numbers[0], true
 }
 
 // CloseUnused closes the inherited descriptors that no constructor has taken, and returns their names.
@@ -65,9 +72,11 @@ func CloseUnused() (names []string) {
 	unused := registry.inherited
 	registry.inherited = nil
 	registry.Unlock()
-	for _, descriptor := range unused {
-		_ = unix.Close(descriptor.Number) // This process has written nothing to it.
-		names = append(names, descriptor.Name)
+	for _, name := range slices.Sorted(maps.Keys(unused)) {
+		for _, number := range unused[name] {
+			_ = unix.Close(number) // This process has written nothing to it.
+			names = append(names, name)
+		}
 	}
 	return names
 }

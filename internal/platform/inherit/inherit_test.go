@@ -31,7 +31,7 @@ func TestConnectionThatArrivesDuringAPauseGoesToTheSuccessor(t *testing.T) {
 	defer client.Close()
 	check(UseOffered(func(offered []Descriptor) error {
 		offered[0].Number, err = unix.Dup(offered[0].Number)
-		registry.inherited = offered
+		registry.inherited = map[string][]int{offered[0].Name: {offered[0].Number}}
 		return err
 	}))
 	successor, isInherited, err := Listen("test", open)
