@@ -26,3 +26,7 @@ require that an idle one stays, and starved it directly after the table transfer
 **Tests.** That black-box test, `consensus.TestOnlyAPunctualProcessorThatIsNotBusyFinishesItsWork` and `TestSimulatedPreemptionOutlastsTheReports`.
 The simulator's cards never reported starvation. They now do, and its event `starve-active` holds back the reads of the active processor up to 1 s after a neighbor's message.
 With that as half of all events, the old rule failed 20 of 63 seeds, and the new one 0 of 800.
+
+**What the simulator then found.** In one of 5,000 seeds a neighbor without graceful restart closed its connection just before the starvation, and no preemption came within 3.5 s.
+By reading, the card objected for the sake of that connection, which the processor could no longer end. A closed one now causes no objection (`relay.TestClosedConnectionDependsOnNoProcessor`).
+Three other seeds were errors of the new check: a pause of the neighbor had held back its message.

@@ -29,7 +29,7 @@ func (r *Relay) DependsOnProcessor() bool {
 	defer r.mutex.Unlock()
 	for _, c := range r.connections {
 		c.mutex.Lock()
-		wouldLoseRoutes := c.parameters != nil && !c.parameters.GracefulRestart && !c.isProtected()
+		wouldLoseRoutes := c.parameters != nil && !c.parameters.GracefulRestart && !c.isProtected() && isEstablished(c.neighborSide)
 		depends := !c.isEnding && (wouldLoseRoutes || c.handover.timer != nil)
 		c.mutex.Unlock()
 		if depends {
