@@ -182,6 +182,7 @@ func (n *Node) advance() {
 	}
 	now := time.Since(n.startTime)
 	n.updateBusyState(now)
+	n.withdrawSilenceTimeout()
 	actions := n.machine.Advance(now)
 	if wasStaging && n.machine.GetProposal().Phase == consensus.PhasePublished {
 		failpoint.CrashIfEnabled("commit-after-standby")

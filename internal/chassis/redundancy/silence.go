@@ -49,13 +49,25 @@ func (n *Node) updateSilenceTimeout(status *Status) (timeout time.Duration) {
 	if status.NonstopRoutingReady && status.SwitchoverError == nil {
 		timeout = selectSilenceTimeout(status.Protection.SilenceTimeout, responder.IsRealTime(), status.Switchovers, time.Now())
 	}
+	n.announceSilenceTimeout(timeout)
+	return timeout
+}
+
+// withdrawSilenceTimeout ends the announcement with the link to the standby for which it was made. The next process
+// in that slot has no tables. It is called under the mutex only, before any message to that process.
+func (n *Node) withdrawSilenceTimeout() {
+	if n.processorState != nil && n.term != nil && n.machine.GetIncarnation(n.getOtherProcessor()) == 0 {
+		n.announceSilenceTimeout(0)
+	}
+}
+
+func (n *Node) announceSilenceTimeout(timeout time.Duration) {
 	if timeout != n.term.silenceTimeout {
 		n.term.silenceTimeout = timeout
-		responder.SetBeat(timeout)
+		n.options.Responder.SetBeat(timeout)
 		n.machine.SetSilenceTimeout(timeout)
 		n.timer.Reset(0)
 	}
-	return timeout
 }
 
 // maintainSilenceTimeout updates the silence timeout of term at each heartbeat, when the process is awake anyway.
