@@ -20,8 +20,9 @@ import (
 
 func (n *neighbor) GetRestartFlags() session.RestartFlags {
 	cards := n.active.programmer.GetCards()
-	// The previous processor has set the F bits if it had had a session. The card would reset the connection if they were now clear.
-	keepsForwardingBits := n.hasInheritedOpen.Load() && n.active.takeover.getStatus().Graceful
+	// The previous processor has set the F bits if it had had a session. If they were now clear, the card would reset
+	// a connection that has that OPEN, and a neighbor that is only a helper would delete the routes.
+	keepsForwardingBits := (n.hasInheritedOpen.Load() || n.adopted.State.HasForwardingBits) && n.active.takeover.getStatus().Graceful
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	wasUp := n.adopted.Up != route.FamilySet{}
@@ -32,7 +33,9 @@ func (n *neighbor) GetRestartFlags() session.RestartFlags {
 		}
 	}
 	if n.link.isLoopback {
-		flags.Forwarding = n.getLoopbackForwarding()
+		if flags.Forwarding = n.getLoopbackForwarding(); keepsForwardingBits && n.adopted.State.HasForwardingBits {
+			flags.Forwarding = route.NewFamilySet(route.Families[:]...)
+		}
 	}
 	return flags
 }

@@ -23,6 +23,10 @@ type SessionState struct {
 	// IsOverLimit is set if that error deleted the routes. It is published before their deletion.
 	IsOverLimit bool `json:"over_limit,omitempty"`
 
+	// HasForwardingBits is set between two connections if the router's next OPEN has the F bits. A neighbor that
+	// is only a helper retains the router's routes, although none of its own families is up.
+	HasForwardingBits bool `json:"forwarding_bits,omitempty"`
+
 	// These fields decide whether the neighbor's next OPEN needs the F bit.
 	IsLocalRestart     bool     `json:"local_restart,omitempty"`
 	RestartBitDeadline Deadline `json:"restart_bit_deadline,omitzero"`

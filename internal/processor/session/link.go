@@ -73,7 +73,7 @@ func (m *machine) setLink(link LinkState) {
 		timers.trialDelay, timers.isOnTrial, timers.isTrialInterrupted = 0, false, false
 		m.retry.resetBackoff(m.now)
 	case link == LinkDown:
-		m.hasBeenEstablished = false // The card may have lost its FIB.
+		m.hasBeenEstablished, m.hasInheritedForwardingBits = false, false // The card may have lost its FIB.
 	case link.isBFDFailed() && !previous.isBFDFailed():
 		timers.trialDelay = max(timers.trialDelay, minTrialDelay)
 		timers.trialTime = m.now.Add(timers.trialDelay)

@@ -34,6 +34,8 @@ type machine struct {
 	// collisionDeadline ends the wait for concurrent handshakes.
 	collisionDeadline  time.Time
 	hasBeenEstablished bool
+	// hasInheritedForwardingBits stands for hasBeenEstablished of earlier processors.
+	hasInheritedForwardingBits bool
 	// omitsCapabilities is set from the refusal of an OPEN for its capabilities until the next
 	// established connection, or an OPEN with capabilities (RFC 5492 section 3).
 	omitsCapabilities bool

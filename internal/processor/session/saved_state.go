@@ -18,6 +18,7 @@ func (m *machine) restoreState(saved fib.SessionState) {
 	m.linkTimers.isTrialInterrupted = saved.IsOnTrial && !m.isUp()
 	m.retry.idleUntil, m.retry.errorDelay, m.retry.isOverLimit = saved.IdleDeadline.Time, saved.ErrorDelay, saved.IsOverLimit
 	m.isLocalRestart, m.restartBitDeadline = saved.IsLocalRestart, saved.RestartBitDeadline.Time
+	m.hasInheritedForwardingBits = saved.HasForwardingBits
 	if m.isEstablished() {
 		m.selected.selectionTime = cmp.Or(saved.ConnectionTime.Time, m.now)
 	}
@@ -30,6 +31,7 @@ func (m *machine) getSavedState() (saved fib.SessionState) {
 	saved.IdleDeadline.Time, saved.ErrorDelay, saved.IsOverLimit = m.retry.idleUntil, m.retry.errorDelay, m.retry.isOverLimit
 	// A successor that does not continue the connection has ended it, also before the cards have the stale marks.
 	saved.IsLocalRestart = m.isLocalRestart || m.isEstablished() && m.isNeighborRestarting()
+	saved.HasForwardingBits = !m.isEstablished() && (m.hasBeenEstablished || m.hasInheritedForwardingBits)
 	saved.RestartBitDeadline.Time = m.restartBitDeadline
 	if m.isEstablished() && m.retry.errorDelay > 0 {
 		saved.ConnectionTime.Time = m.selected.selectionTime
