@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"nsfr/internal/chassis/configstore"
+	"nsfr/internal/chassis/fabric"
 	"nsfr/internal/testutil/simulation"
 	"nsfr/internal/wire/bgp"
 	"nsfr/internal/wire/route"
@@ -24,6 +25,13 @@ func (s *schedule) expectResetByCommit() {
 // killDuringCommit kills the active processor after it has given revision to the
 // standby, and before it has applied it to any session.
 func (s *schedule) killDuringCommit(t *testing.T, revision configstore.Config) {
+	t.Helper()
+	s.sendLayoutToStandby(t, revision)
+	s.revision.Store(revision.Revision)
+	s.killActive("kill", true)
+}
+
+func (s *schedule) sendLayoutToStandby(t *testing.T, revision configstore.Config) {
 	t.Helper()
 	a, standby := s.getActive(), s.processors[1-s.epoch.Slot]
 	compiled, err := standby.compileConfig(revision)
@@ -42,8 +50,6 @@ func (s *schedule) killDuringCommit(t *testing.T, revision configstore.Config) {
 		}
 		return nil
 	})
-	s.revision.Store(revision.Revision)
-	s.killActive("kill", true)
 }
 
 func TestSuccessorResetsTheConnectionsThatPrecedeTheConfigOfItsTables(t *testing.T) {
@@ -91,4 +97,47 @@ func TestSuccessorEndsTheSessionThatACommitWouldHaveEnded(t *testing.T) {
 			}), 1, nil)
 		})
 	}
+}
+
+func TestRemovedNeighborGetsItsCeaseAlthoughTheStandbyLags(t *testing.T) {
+	for name, act := range map[string]func(*scriptedNeighbor){
+		"new connection": (*scriptedNeighbor).disconnect,
+		"UPDATE": func(n *scriptedNeighbor) {
+			n.queuePath(0)
+			n.flush(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulation.RunSeed(t, newSimulator(t, func(s *schedule) {
+				s.settle(s.checkConvergence)
+				s.settle(s.checkProtection)
+				revision, first := s.formatConfig(2), &s.neighbors[0]
+				revision.Text = regexp.MustCompile(`.*as: 64501,.*\n`).ReplaceAll(revision.Text, nil)
+				s.sendLayoutToStandby(t, revision)
+				s.fabric.pauseAfter(channel{service: fabric.ServiceReplication}, 0)
+				s.update(func() { act(first) })
+				if err := s.waitUntil(convergenceTimeout, s.checkProtectedLag); err != nil {
+					t.Error(err)
+				}
+				s.revision.Store(revision.Revision)
+				s.killActive("kill", true)
+				s.update(func() { first.expectHardReset(bgp.PeerDeconfigured) })
+				s.electStandby()
+				s.settle(func(*active) error {
+					if first.expectedCease != nil {
+						return fmt.Errorf("neighbor 0 has not received %s", bgp.PeerDeconfigured)
+					}
+					return nil
+				})
+			}), 1, nil)
+		})
+	}
+}
+
+// checkProtectedLag requires that all sessions are protected, although the standby lacks an UPDATE.
+func (s *schedule) checkProtectedLag() error {
+	if s.getActive().replication.GetProtection().UpdateLag == 0 {
+		return errors.New("the standby has every UPDATE")
+	}
+	return s.checkProtection(nil)
 }

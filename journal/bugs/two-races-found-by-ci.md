@@ -19,4 +19,4 @@ had removed it. That counted as a failure, and ended the connection's protection
 | Also over establishment, without a stream | 236 of 1,588 |
 | Applies establishment and close, and advances over the rest (chosen) | 4 of 1,330 |
 
-The remainder is open. By reading, the log's start itself arrives after the layout.
+The remainder probably was [a fault of the takeover](removed-neighbor-with-missed-records.md).

@@ -95,11 +95,7 @@ func (f *follower) receiveRecord(ctx context.Context, received numberedRecord) e
 		return err
 	}
 	if removed := f.findRemoved(received.Log, received.RecordCount-1); removed != nil {
-		if received.Kind == recordEstablish || received.Kind == recordClose {
-			removed.applyRecord(received.Record)
-		} else {
-			removed.advance(received.Record)
-		}
+		removed.applyConnectionRecord(received.Record)
 	} else if held := f.findFollowed(received.Log, received.RecordCount-1); held != nil {
 		f.startTask(held, func() {
 			held.applyRecord(received.Record)

@@ -101,6 +101,15 @@ func (h *HeldNeighbor) applyRecord(record Record) {
 	}
 }
 
+// applyConnectionRecord is applyRecord for a neighbor that a commit has removed, and which thus has no paths.
+func (h *HeldNeighbor) applyConnectionRecord(record Record) {
+	if record.Kind == recordEstablish || record.Kind == recordClose {
+		h.applyRecord(record)
+	} else {
+		h.advance(record)
+	}
+}
+
 // applyInput applies the input from offset, except for a part that it has had from an earlier stream.
 func (h *HeldNeighbor) applyInput(offset uint64, input []byte, importer session.Importer) error {
 	h.Input.Offset = max(h.Input.Offset, offset)

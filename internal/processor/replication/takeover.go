@@ -54,6 +54,8 @@ type logReplay struct {
 	// cardContexts has an element for each card, which ends if that card is late.
 	cardContexts []context.Context
 	Retained
+	// isRemoved is set if the layout has removed the neighbor. Its connection continues only to get its Cease.
+	isRemoved bool
 	// continued is the attempt to continue the established connection, and continuationError its result.
 	continued         Continued
 	continuationError error
@@ -83,6 +85,7 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 	var replays []*logReplay
 	for _, held := range s.neighbors {
 		replay := &logReplay{Successor: successor, state: s, cardContexts: cardContexts, Retained: Retained{HeldNeighbor: held}}
+		replay.isRemoved = held.Routes != s.Tables.FindRoutes(held.Neighbor)
 		replays = append(replays, replay)
 		if held.Stream != nil {
 			tasks.Go(func() { replay.readConnection(true) })
@@ -116,9 +119,7 @@ func (s *State) TakeOver(ctx context.Context, successor Successor) (cardlink.Tai
 	}
 	for _, replay := range replays {
 		missed, isComplete := replay.listMissedRecords(logs[replay.Neighbor])
-		// The connection of a neighbor that the layout has removed continues only to get its Cease.
-		isRemoved := replay.Routes != s.Tables.FindRoutes(replay.Neighbor)
-		replay.lacksRecords = !isComplete || replay.isDamaged || isRemoved && len(missed) > 0
+		replay.lacksRecords = !isComplete || replay.isDamaged
 		if !replay.lacksRecords && (len(missed) > 0 || replay.ID != 0 && !replay.IsEstablished) {
 			tasks.Go(func() { replay.applyMissedRecords(missed) })
 		}
@@ -143,7 +144,11 @@ func (r *logReplay) applyMissedRecords(records []Record) {
 		if record.Kind == recordClose && r.IsEstablished {
 			r.closeConnection(record, later)
 		}
-		r.applyRecord(record)
+		if r.isRemoved {
+			r.applyConnectionRecord(record)
+		} else {
+			r.applyRecord(record)
+		}
 		// The input of a session that is down may be over a limit, or fatal.
 		if record.Kind == recordEstablish && !flushesFamilies(later, r.Negotiated.Families) {
 			r.readConnection(!hasClose(later))

@@ -46,6 +46,14 @@ func (r *logReplay) newRequest(action cardlink.RelayAction) cardlink.RelayReques
 	return cardlink.RelayRequest{Epoch: r.Epoch, Neighbor: r.Neighbor, Action: action, ID: r.ID, InputOffset: r.Input.Offset}
 }
 
+// selectImporter returns the stream with importUpdates, or one that discards the input of a removed neighbor.
+func (r *logReplay) selectImporter(importUpdates func([]byte) error) session.Importer {
+	if r.isRemoved {
+		return discardingImporter{}
+	}
+	return replacedImport{r.Stream, importUpdates}
+}
+
 func (r *logReplay) continueSession() (err error) {
 	if failpoint.IsEnabled("restart-protected-sessions") {
 		return errors.New("failpoint restart-protected-sessions")
@@ -68,7 +76,7 @@ func (r *logReplay) continueSession() (err error) {
 		return err
 	}
 	importer := r.state.Tables.GuardImport(r.Neighbor, r.Stream)
-	result.replayed, r.hasInput, err = drainInput(result.Relay, status.InputEnd, &r.Input, replacedImport{r.Stream, importer.Import})
+	result.replayed, r.hasInput, err = drainInput(result.Relay, status.InputEnd, &r.Input, r.selectImporter(importer.Import))
 	switch {
 	case err == nil:
 		importer.ClearEarlierDeaths()
@@ -120,7 +128,7 @@ func (r *logReplay) replayEndedInput() {
 		defer context.AfterFunc(ctx, func() { _ = relay.Close() })()
 		importer, state := r.state.Tables.GuardImport(r.Neighbor, r.Stream), relay.Status.Inspection.State
 		r.wasOpen = state == cardlink.ConnectionOpen || state == cardlink.ConnectionReset
-		_, r.hasInput, err = drainInput(relay, relay.Status.InputEnd, &r.Input, replacedImport{r.Stream, importer.Import})
+		_, r.hasInput, err = drainInput(relay, relay.Status.InputEnd, &r.Input, r.selectImporter(importer.Import))
 		// After a connection that had ended, the fatal UPDATE may have come on the next one.
 		if r.hasInput && r.wasOpen {
 			importer.ClearEarlierDeaths()
