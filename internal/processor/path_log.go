@@ -27,7 +27,7 @@ func (n *neighbor) startLog(retained *retainedNeighbor) {
 		n.adopted.Continued = &session.Continuation{
 			Socket: continued.Relay, Negotiated: continued.Negotiated, Input: continued.Input,
 			NeedsKeepalive: continued.NeedsKeepalive, Confirmation: n.log.GetConfirmation(),
-			IsEndOfRIBSent: listEndOfRIBSent(continued.Watermarks),
+			IsEndOfRIBSent: listEndOfRIBSent(continued.Watermarks), InputAge: continued.GetInputAge(),
 		}
 	case retained != nil && retained.Handshake != nil:
 		n.adopted.Continued = &session.Continuation{

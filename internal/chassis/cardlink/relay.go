@@ -121,6 +121,8 @@ type RelayStatus struct {
 	HasUnreadInput bool `json:",omitempty"`
 	// CloseAge answers RelayInspect. It is the time since the card read the end of the connection, or 0.
 	CloseAge time.Duration `json:",omitempty"`
+	// InputAge answers RelayContinue. It is the time since the neighbor's last bytes arrived, or 0 if that is unknown.
+	InputAge time.Duration `json:",omitempty"`
 	// LacksRestartBit is that of the RelayRequest with which a card has offered the connection.
 	LacksRestartBit bool `json:"-"`
 	// Inspection is set in the answer to RelayInspect.

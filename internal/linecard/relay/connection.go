@@ -232,7 +232,9 @@ func (c *connection) continueWith(next *attachment, epoch fabric.Epoch, inputOff
 	}
 	c.attached, c.epoch = next, epoch
 	c.changed.Broadcast()
-	return c.getStatus(), input, nil
+	status := c.getStatus()
+	status.InputAge, _ = fabric.GetReceiveSilence(c.neighborSide) // The successor reads the end of a closed socket.
+	return status, input, nil
 }
 
 func (c *connection) dropAttachment() {

@@ -2,6 +2,7 @@ package session_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -89,6 +90,7 @@ func (f *fixture) continueConnection(continued session.Continuation) *remote {
 	neighbor, socket := f.newRemote()
 	continued.Socket, continued.Input.Offset = socket, f.getOpenSize()
 	continued.Negotiated = session.Negotiated{Open: f.open, Families: onlyIPv4, GracefulRestart: true, GracefulNotification: true}
+	continued.Negotiated.HoldTime = f.open.HoldTime
 	f.options.Adopted.Continued = &continued
 	f.start()
 	return neighbor
@@ -102,6 +104,20 @@ func TestContinuedHandshakeRepeatsOnlyItsKeepalive(t *testing.T) {
 		neighbor.send(keepalive, update)
 		f.expectCalls("confirm 0 after OPEN", "input from 0 after OPEN", "establish", "import 1")
 	})
+}
+
+func TestContinuedConnectionKeepsItsHoldTimer(t *testing.T) {
+	for _, inputAge := range []time.Duration{0, holdTime / 2, 2 * holdTime} {
+		expiryTime := max(holdTime-inputAge, time.Millisecond)
+		runFixture(t, func(f *fixture) {
+			f.open.HoldTime = holdTime
+			f.continueConnection(session.Continuation{InputAge: inputAge})
+			f.sleepUntil(expiryTime)
+			f.expectCalls("establish")
+			f.sleepUntil(expiryTime + time.Second)
+			f.expectCalls("close", fmt.Sprintf("retain ipv4 until %gs", (120200*time.Millisecond+expiryTime).Seconds()))
+		})
+	}
 }
 
 func TestContinuedRestartKeepsItsDeadline(t *testing.T) {

@@ -46,6 +46,8 @@ type connection struct {
 	// notification is set before ctx ends, and may be nil.
 	notification *bgp.Notification
 	holdTime     atomic.Int64
+	// inheritedInputAge is Continuation.InputAge.
+	inheritedInputAge time.Duration
 
 	// importMutex is held during Stream.Import, and guards writes of stream.
 	importMutex sync.Mutex

@@ -149,6 +149,7 @@ func (p *Peer) continueConnection(continued *Continuation) {
 	}
 	c.recordEndOfRIB(continued.IsEndOfRIBSent)
 	c.holdTime.Store(int64(continued.Negotiated.HoldTime))
+	c.inheritedInputAge = continued.InputAge
 	c.keepaliveTicks = time.Tick(continued.Negotiated.HoldTime / 3)
 	c.startStream(p.handler.Establish(continued.Negotiated, continued.Socket))
 	c.start()

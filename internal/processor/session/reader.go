@@ -45,7 +45,7 @@ func (c *connection) reportFailure(err error) {
 func (c *connection) readMessages() error {
 	buffer := tcp.NewReadBuffer()
 	defer buffer.Release()
-	c.restartHoldTimer()
+	c.startHoldTimer()
 	for c.ctx.Err() == nil {
 		byteCount, err := c.read(buffer.GetFreeSpace())
 		if err != nil {
@@ -77,6 +77,13 @@ func (c *connection) consumeInput(input []byte) (int, error) {
 	}
 	deferredCount, err := c.deferMessages(input[dispatchedCount:])
 	return dispatchedCount + deferredCount, err
+}
+
+// startHoldTimer continues the timer of the previous processor, if there was one.
+func (c *connection) startHoldTimer() {
+	if holdTime := c.getHoldTime(); holdTime > 0 {
+		c.setReadTimeout(max(holdTime-c.inheritedInputAge, time.Millisecond))
+	}
 }
 
 func (c *connection) restartHoldTimer() { c.setReadTimeout(c.getHoldTime()) }

@@ -119,6 +119,8 @@ type Continuation struct {
 	Socket     net.Conn
 	Negotiated Negotiated
 	Input      InputState
+	// InputAge is the part of the hold time of an established connection that has passed.
+	InputAge time.Duration
 	// IsEndOfRIBSent lists the families whose marker the neighbor has been sent.
 	IsEndOfRIBSent route.FamilySet
 	// IsHandshake is set if the connection is not established. Socket then reads from the end of the neighbor's OPEN.
