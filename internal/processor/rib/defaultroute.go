@@ -25,6 +25,7 @@ func (t *table) originateDefaultRoute(configs []NeighborConfig) {
 	// The limits on import leave IDs for it (getReferenceLimit).
 	_ = visitPrefixes(t, []route.Prefix{prefix}, func(*route.Prefix) route.Prefix { return prefix }, func(id uint32, _ *route.Prefix) {
 		t.states.At(id).flags ^= flagNeedsRecord
+		t.export.SetDefaultID(id, isNeeded)
 		t.markOutdated(id)
 		t.markDirty(id)
 	})

@@ -193,6 +193,7 @@ func (out *adjRIBOut) scheduleTable() {
 		current.RemoveSet(&out.group.pending[priority].Set)
 	}
 	out.backlogs[priorityBulk].extend(since).AddSet(&current)
+	out.scheduleOriginatedDefault(since)
 }
 
 // spillQueue moves the pending prefixes of a queue, from the index start on, to its backlog.

@@ -84,6 +84,7 @@ func (t *Table) HasOutdatedPrefixes() bool { return t.hasOutdated.Load() }
 // except for those from even earlier ones.
 func (out *adjRIBOut) scheduleComparison(previousRules *exportRules) {
 	t, since := out.table, out.beginTransfer()
+	out.scheduleOriginatedDefault(since)
 	index := slices.IndexFunc(t.replacedExports, func(r *replacedExport) bool {
 		return r.configVersion == t.configVersion && r.previous == out.history && r.rules.key == previousRules.key
 	})

@@ -108,6 +108,7 @@ func (e *encoder) encodeBatch(t *Table) {
 	e.scratch = radixsort.SortByKey(e.order, e.scratch)
 	e.deadline = workDeadline{timeout: maxEncodeTime}
 	defer e.deadline.stop()
+	e.encodeOriginatedDefault(t)
 	getAttributeID := func(index int) uint32 { return uint32(e.order[min(index, len(e.order)-1)] >> 32) }
 	encodeRange := func(part orderRange) {
 		e.recordRuns = e.recordRuns[:0]

@@ -100,6 +100,7 @@ func (t *Table) publishRoutes(routes []Route, firstSequence, sequence uint64) {
 		group.addRoutes(routes, comparisons, since)
 	}
 	t.finishOutdatedRoutes(routes)
+	t.releaseOriginatedDefault(routes, since)
 	t.outdatedRoutes.finishPublication()
 	for _, group := range t.groups {
 		group.expediteWithdrawals(comparisons, since)

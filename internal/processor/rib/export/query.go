@@ -51,7 +51,7 @@ func (out *adjRIBOut) findSentRoute(id uint32) (attributeID uint32, rules *expor
 // encodePath encodes a batch of one prefix, because an Adj-RIB-Out stores no
 // attributes. It returns the zero value if receiver does not get the prefix.
 func (e *encoder) encodePath(t *Table, id, attributeID uint32, field []byte, receiver route.SourceID) SentRoute {
-	if attributeID == 0 {
+	if attributeID == 0 && (e.rules == nil || t.findOriginatedDefault(e.rules) == nil) {
 		return SentRoute{}
 	}
 	e.batch, e.ids, e.attributeIDs = new(exportBatch), append(e.ids[:0], id), append(e.attributeIDs[:0], attributeID)

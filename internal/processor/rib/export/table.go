@@ -48,6 +48,8 @@ type Table struct {
 	sharedByteCount atomic.Int64
 	// hasOutdated is set while outdated is not empty.
 	hasOutdated atomic.Bool
+	// defaultID is nil unless a neighbor has default_originate: see SetDefaultID.
+	defaultID atomic.Pointer[uint32]
 
 	// mutex guards the following fields, every updateGroup, and the scheduling
 	// state of every adjRIBOut.
