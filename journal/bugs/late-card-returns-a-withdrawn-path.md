@@ -37,8 +37,9 @@ By reading, a selection could also take a path for resent although it had read t
 message is a withdrawal or that path. Seed 13000687 with that event shows a related fault that is not fixed. The router was not ready, an absent neighbor had reconnected, and only
 the late card had that record, so the successor advertised the neighbor's stale path again.
 
-**The simulator** has had no permission for a replaced path since `693f3b34`. It now permits the omission of a neighbor's paths, until they are resent, if its
-connection has ended shortly before or while its card was late. The router used to select the older paths there, which are often still right.
+**The simulator** has had no permission for a replaced path since `693f3b34`. It now permits the omission of a neighbor's path for a prefix that has just
+changed, until it is resent, if its connection has ended shortly before or while its card was late. The router used to select the older path there, which is often still right.
+The first form of that permission covered all of the neighbor's paths, which a reviewing model found too wide.
 
 **Cost.** None without a late card, except for one test of a flag for each contender.
 

@@ -181,11 +181,21 @@ func (m *Model) AllowFlush(index int) {
 	m.leniencyTime = min(m.leniencyTime, s.doubtTime)
 }
 
-// AllowOmission records that the input of the neighbor's last connection may be lost with a late card. Selection may then
-// omit each of its paths until it is resent, but no earlier path may return, and no connection may end.
-func (m *Model) AllowOmission(index int) {
-	for prefix := range m.sources[index].prefixes {
-		h := &m.sources[index].prefixes[prefix]
+// AllowOmission records that the input of the neighbor's last connection may be lost with a late card. Selection may then omit
+// its path for prefix until that is resent, but no earlier path may return, and no connection may end. That needs an unsettled
+// change of the prefix or the config, and if the path isInstalled, a change by another neighbor.
+func (m *Model) AllowOmission(index, prefix int, isInstalled bool) {
+	isUnsettled := !isInstalled && len(m.revisions) > 1 && m.revisions[len(m.revisions)-2].supersededAt > m.settledTime
+	for other := range m.sources {
+		h, stateCount := &m.sources[other].prefixes[prefix], 0
+		for _, st := range h.states {
+			if st.supersededAt > m.settledTime {
+				stateCount++
+			}
+		}
+		isUnsettled = isUnsettled || (other != index || !isInstalled) && (stateCount > 1 || m.MayFlush(other))
+	}
+	if h := &m.sources[index].prefixes[prefix]; isUnsettled {
 		if h.absentUntil = max(h.absentUntil, m.getTime()); h.isStale {
 			h.absentUntil = never
 		}

@@ -55,8 +55,10 @@ func (s *schedule) crashBesideLateCard() bool {
 	}, func() {
 		c.isIsolated, c.reconnectionTime = false, s.getTime()
 		for _, n := range s.neighbors {
-			if n.getCardSlot() == c.slot && !s.isSettled(n.changeTime) {
-				s.model.AllowOmission(n.index)
+			for prefix, installed := range c.entries {
+				if n.getCardSlot() == c.slot && !s.isSettled(n.changeTime) {
+					s.model.AllowOmission(n.index, prefix, installed.best == n.index)
+				}
 			}
 		}
 		s.cardFaultEnds[c.slot], s.interferenceEnd = s.getTime()+interferenceTime, s.getTime()+interferenceTime
