@@ -25,7 +25,10 @@ which gives every neighbor the same list. The processors' replicas, whose logs n
 **Limits.** A card that is restarted, or restored from a snapshot, lacks the changes that it has missed. A handover from or to 00381d8b starts with an empty log.
 
 **Cost.** A neighbor that was behind at the loss is sent a needless withdrawal for each of those changes that its export rejects by the attributes. They alternate
-with its table, and End-of-RIB cancels the rest. A card cannot tell when an absent neighbor has deleted the routes, so it logs for the longest Restart Time, 4,095 s.
+with its table, and End-of-RIB cancels the rest. A card logs for an absent neighbor until the router's Restart Time and one hold time have passed.
+
+**Found in the fix** by a reviewing model, by reading. A successor with the standby's tables sent those needless withdrawals too, although it knows what the neighbor holds.
+It now takes only the removed prefixes from the log (`rib.TestPromotedTablesWithdrawNoLoggedChangeOfAFilteredRoute`). An absent neighbor had also kept the log for 4,095 s.
 
 **Tests.** `record/TestManyUnsentWithdrawalsAfterLossOfBothProcessors`, `router/TestUnsentNoExportAfterLossOfBothProcessors`,
 `rib.TestUnsentWithdrawalOfAnUnresolvedEntryFollowsItsRoute` and `fib/change_log_test.go`.

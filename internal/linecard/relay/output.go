@@ -157,6 +157,7 @@ func (c *connection) acceptOutput(sender *attachment, parsed *parsedOutput) bool
 		_ = configureConn(c.neighborSide, socket.reserveSendBuffer)
 		c.history.recordEstablishment(c, c.parameters.MayRestart)
 		c.history.withdrawals.recordEstablishment(c.id)
+		c.history.withdrawals.setRetentionTime(c.parameters)
 		_ = tcp.SetDeliveryTimeout(c.neighborSide, max(minSendHoldTime, 2*c.parameters.HoldTime)) // It fails only on a closed socket.
 		c.startKeepalives()
 	}

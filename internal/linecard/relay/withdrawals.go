@@ -27,8 +27,6 @@ const (
 	minReadTimeout = 90 * time.Second
 	// maxUnreadSize exceeds the largest send and receive buffers of a default kernel together.
 	maxUnreadSize = 64 << 20
-	// maxRestartTime is the longest for which a neighbor retains the routes of a connection (RFC 4724 section 3).
-	maxRestartTime = 4095 * time.Second
 )
 
 // withdrawalHistory holds the withdrawals that a neighbor with graceful restart may not have read. It outlives
@@ -54,6 +52,8 @@ type withdrawalHistory struct {
 	// sentSequences holds, for each family, the FIB sequence up to which the card has accepted every withdrawal.
 	// It is 0 before the first watermark, and that of an earlier connection until the latest has accepted End-of-RIB.
 	sentSequences [route.FamilyCount]uint64
+	// retentionTime, unless 0, is the longest for which the neighbor retains its routes after the end of the latest connection.
+	retentionTime time.Duration
 }
 
 // connectionWithdrawals is the part of a withdrawalHistory that belongs to the latest established connection.
@@ -87,6 +87,26 @@ func (h *withdrawalHistory) recordEstablishment(id cardlink.ConnectionID) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.beginConnection(id)
+}
+
+// setRetentionTime adds to the router's Restart Time the time in which the neighbor notices the end of a connection.
+func (h *withdrawalHistory) setRetentionTime(parameters *cardlink.SessionParameters) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.retentionTime = 0
+	const minOpenSize = bgp.HeaderLength + 10
+	if len(parameters.RevocationOpen) < minOpenSize || parameters.HoldTime == 0 {
+		return
+	}
+	if open, err := bgp.ParseOpen(parameters.RevocationOpen); err == nil {
+		h.retentionTime = open.GracefulRestart.RestartTime + parameters.HoldTime
+	}
+}
+
+func (h *withdrawalHistory) getRetentionTime() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return cmp.Or(h.retentionTime, bgp.MaxRestartTime)
 }
 
 // editLatest calls edit, with mutex held, if id is the latest connection.
@@ -220,8 +240,9 @@ func (r *Relay) GetSentSequences() fib.SentSequences {
 	r.mutex.Unlock()
 	sequences := fib.SentSequences{}
 	for neighbor, h := range histories {
+		retentionTime := h.withdrawals.getRetentionTime()
 		h.mutex.Lock()
-		mayHoldRoutes := !h.lacksGracefulRestart && (h.established != nil || time.Since(h.endTime) < maxRestartTime)
+		mayHoldRoutes := !h.lacksGracefulRestart && (h.established != nil || time.Since(h.endTime) < retentionTime)
 		h.mutex.Unlock()
 		if mayHoldRoutes {
 			sequences[neighbor], _ = h.withdrawals.getSentSequences(fabric.Epoch{})

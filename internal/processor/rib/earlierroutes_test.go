@@ -209,3 +209,18 @@ func TestTakeoverWithdrawsNoRouteThatWasRejected(t *testing.T) {
 		})
 	}
 }
+
+func TestPromotedTablesWithdrawNoLoggedChangeOfAFilteredRoute(t *testing.T) {
+	runWithStandby(t, makePrefixes(0, 1), func(t *testing.T, r *testRouter, s *testStandby) {
+		filtered, removed, private := makePrefixes(100, 1)[0], makePrefixes(200, 1)[0], makePath(0, 1)
+		private.communities = []uint32{noExportCommunity}
+		r.sessions[0].announce(t, private, filtered)
+		s.sessions[0].announce(t, private, filtered)
+		r.promote(s, 2)
+		r.HoldWithdrawals(route.IPv4, false)
+		var report withdrawallog.Unread
+		report.Removed[route.IPv4] = bgp.AppendPrefix(bgp.AppendPrefix(nil, filtered), removed)
+		r.sessions[2].RepeatWithdrawals(report)
+		r.assertSent(1, 1)
+	})
+}

@@ -55,7 +55,7 @@ func (t *Table) Promote(promotion *Promotion) {
 	unknown := promotion.Unknown
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isSuspended, t.position.sequence = true, promotion.Sequence
+	t.isSuspended, t.isPromoted, t.position.sequence = true, true, promotion.Sequence
 	t.inheritCommit()
 	for _, restarted := range promotion.Restarted {
 		t.markStale(restarted.Neighbor, restarted.Config)

@@ -54,9 +54,11 @@ func (s *Stream) RepeatWithdrawals(unread withdrawallog.Unread) {
 }
 
 // filterRemovals returns the prefixes of nlri, a part of withdrawallog.Unread.Removed, that the neighbor's rules may have passed.
+// After a promotion it omits those that still have an entry, because the standby has recorded what their changes mean for the neighbor.
 func (out *adjRIBOut) filterRemovals(nlri []byte) (kept []byte) {
 	var filters []prefixFilter
 	out.table.mutex.Lock()
+	isPromoted := out.table.isPromoted
 	if out.group != nil {
 		for _, rules := range out.listPossibleRules() {
 			filters = append(filters, prefixFilter{rules: rules})
@@ -67,6 +69,9 @@ func (out *adjRIBOut) filterRemovals(nlri []byte) (kept []byte) {
 	for len(nlri) > 0 {
 		var prefixes []route.Prefix
 		prefixes, nlri = cutPrefixes(out.table.family, nlri, partSize)
+		if isPromoted {
+			out.table.exporter.access.RunShared(func() { prefixes = slices.DeleteFunc(prefixes, out.table.hasEntryForPrefix) })
+		}
 		for _, prefix := range prefixes {
 			for index := range filters {
 				if filters[index].mayPassPrefix(prefix) {
@@ -77,6 +82,12 @@ func (out *adjRIBOut) filterRemovals(nlri []byte) (kept []byte) {
 		}
 	}
 	return kept
+}
+
+// hasEntryForPrefix needs the access lock.
+func (t *Table) hasEntryForPrefix(prefix route.Prefix) bool {
+	id, hasID := t.index.Find(prefix)
+	return hasID && t.locRIB.HasEntry(id)
 }
 
 // cutPrefixes decodes about size bytes of nlri. Both results are empty if those are malformed.

@@ -83,6 +83,8 @@ type Table struct {
 	knownVersion uint64
 	groups       map[groupID]*updateGroup
 	hold         withdrawalHold
+	// isPromoted is set if the Adj-RIBs-Out come from a standby.
+	isPromoted bool
 	// isSuspended stops every stream from a promotion until its differences are published.
 	isSuspended bool
 }
