@@ -33,6 +33,9 @@ func onConnectedNeighbor(run func(*neighbor) bool) func(*schedule) bool {
 
 // isHeard reports whether the card, and therefore the router, must learn how the neighbor ends the connection now.
 func (n *neighbor) isHeard() bool {
+	if n.clearTime >= n.changeTime && !n.isSettled(n.clearTime) {
+		return false // The router reads nothing after its own NOTIFICATION, which may be on its way.
+	}
 	return (n.isConfirmed || n.changeTime <= n.detectedTime) && n.connection.IsPeerReading() && !n.mayBeReset() && !n.mayLoseAnchor()
 }
 
@@ -142,6 +145,7 @@ func (n *neighbor) clear() bool {
 	if mode == api.ClearHard || mode == api.ClearGraceful && !n.hasGracefulRestart {
 		n.allowFlush()
 	} else if mode == api.ClearGraceful {
+		n.clearTime = n.getTime()
 		n.allowClose()
 		n.resumeReading()
 	}

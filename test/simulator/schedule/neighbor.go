@@ -35,6 +35,8 @@ type neighbor struct {
 	settings           model.Settings
 	// changeTime is when the last connection was established or lost.
 	changeTime model.Time
+	// clearTime is when the router was last asked for a graceful clear.
+	clearTime model.Time
 	// isConfirmed is set once an UPDATE shows that the router has established the connection too.
 	isConfirmed     bool
 	connectionCount int
