@@ -1,14 +1,15 @@
-# Repeated commits keep a table transfer from ending
+# Repeated commits keep a table transfer from reaching End-of-RIB
 
-**Found by** a model that tested 3eb33345.
+**Found by** a model. It is open.
 
-**Symptom.** A neighbor that needs 16 s for 1M routes restarts its session, while a commit changes a community of the source's import policy every 2 s. After the grace period
-of 120 s it has no End-of-RIB, and about 3,000 routes have not been resent. With faster commits every route is resent, but End-of-RIB still does not follow.
-During a burst that exceeds the neighbor's rate, commits of another neighbor's export policy withhold End-of-RIB too.
+**Symptom.** A neighbor restarted, and could read the table in 16 s. With a commit of the source's import policy every 2 s, it had no End-of-RIB after the grace period of 120 s,
+and 3,096 unchanged routes had not been resent. Commits of another neighbor's export policy did the same during a burst.
 
-**Cause**, by reading. A prefix that a commit has postponed returns to the backlog with the position of the transfer (`releasePostponed`), and `dirtySet.extend` lowers
-`laterSince` to it. Every later change of that backlog then counts as part of the transfer. `interruptedTransfer` prevents this only for a commit that changes the neighbor's own update group.
+**Cause.** A transfer is protected only from commits that change the neighbor's own export rules. Any commit postpones the outdated prefixes, which return with their old
+position, so the position that End-of-RIB waits for never advances.
 
-**Fix.** Open.
+**A failed attempt.** Every commit that outdates prefixes counted as an interruption. From the second one on, the pending prefixes of both priorities were the rest of the
+transfer, and End-of-RIB followed once each had been sent. Both tests passed with that, but `rib.TestRIBMatchesModel` did not end within 8 minutes, in which its streams kept
+encoding batches. We did not trace that, and dropped the change.
 
-**Tests.** `router/TestImportCommitsWithholdEndOfRIB`, `router/TestUnrelatedCommitsWithholdEndOfRIBInBurst`.
+**Tests,** as expected failures: `router/TestImportCommitsWithholdEndOfRIB` and `router/TestUnrelatedCommitsWithholdEndOfRIBInBurst`.
