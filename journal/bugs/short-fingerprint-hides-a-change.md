@@ -24,7 +24,13 @@ The reader decodes the other fields first, because their deadlines are relative.
 
 **Limit.** A FIB that has passed through a process of 00381d8b has 14 bits for each route until that is programmed again, at the latest in the next recovery.
 
-**Cost.** A snapshot has 8 more bytes for each route, and each word of a replica's arena 6 more.
+**Cost.** A snapshot has 8 more bytes for each route, and each word of a replica's arena 6 more. These are three alternating runs of `BenchmarkLayout`
+at 1.02M prefixes on a busy machine, without a change log. A whole recovery was not timed.
+
+| | Memory of one replica | Replacement, ns | An insertion and a removal, ns |
+| --- | --- | --- | --- |
+| `2b12e635` | 19.7 MB, in the run that built one table | 113 to 147 | 629 to 808 |
+| `014e3326` | 39.1 MB | 146 to 174 | 805 to 993 |
 
 **Tests.** `record/TestEveryRouteResentWithNoExportIsWithdrawn`, `rib.TestResentRouteDiffersInAnyBitOfItsFingerprint`, `fib.TestAnnotationsFollowTheirRoutes`
 and `fib.TestSnapshotWithoutFingerprintsGivesShortOnes`.
