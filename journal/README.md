@@ -125,6 +125,7 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 
 ## Overload
 
+- [id-pools](id-pools.md): Every bounded pool of IDs, and what happens at its limit
 - [burst-pacing](burst-pacing.md): Exporting less often when CPU time is short
 - [recovery-priority](recovery-priority.md): The nice value of a recovering processor
 - [two-core-convergence](two-core-convergence.md): Converging within 5 s on two cores
@@ -170,6 +171,7 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 - [weakened-checks](weakened-checks.md): Verdicts on checks that came to excuse more
 - [stalls-in-scenarios](stalls-in-scenarios.md): Judging a scenario in which the hypervisor stopped a CPU
 - [ci-packing](ci-packing.md): Which of CI's jobs share CPUs
+- [backbone-tests-as-jobs](backbone-tests-as-jobs.md): Expected failures for the backbone tests, and CI without cgo
 - [long-stage](long-stage.md): The long stage for release 0.6.0, and why further paths no longer wait
 - [separate-causes](separate-causes.md): Small bugs of 0.5.0, each with its cause and fix
 - [open-leads](open-leads.md): Suspected bugs, with and without a verdict
