@@ -99,9 +99,23 @@ Each replays at the commit named. No check and no router code has changed for th
 
 ## From the last runs before release 0.6.0
 
-- **A processor crashed once in `runtime.newstack`**, in CI's small `bench upgrade`, when the upgrade restarted it as the standby. The test deleted the trace. I, a model, guessed that the runtime's
+- **A processor crashed once in `runtime.newstack`**, which [this fix](bugs/preemption-crashes-detached-thread.md) probably covers. It was in CI's small `bench upgrade`, when the upgrade restarted it as the standby. The test deleted the trace. I, a model, guessed that the runtime's
   request to preempt had reached a thread just after it had detached. About 90 s of detaching in a loop, during constant collections and stops of the world, did not reproduce that.
   The call graph has no recursion on that path either. 120 small and 20 full-size upgrades then had no crash.
 - **`bench upgrade` at full size had false BFD failures** on one and on two cards, in two of three runs at `0af009cb`, beside another benchmark. No probe was lost, and no log was kept.
   Three runs of `00381d8b` had none, nor had those 20 upgrades, which used the same seeds on another guest.
 - `scenarios/backbone-small` once had probes that were 86 ms late, with no loss and no measured stall. I was running eight other labs on those CPUs at idle priority.
+
+## From the first fixes after 00381d8b
+
+- Seed 10008638 at 250d69cf (`unexplained-route`): a commit lowers a neighbor's `maximum_prefixes`, and the active processor stops 20 ms later. Without nonstop routing, the successor
+  advertises that neighbor's stale route under the new export policy. No fix has been tried.
+- `exitnotify.TestExitIsNoticedBeforeTheDescriptorsClose` failed once, with three packages on 4 CPUs: its notice came only 49 µs before the end of the output. It passed 50 runs on idle CPUs and 28
+  beside 12 busy loops.
+- `backbone/TestNeighborsNoticeNoFailureOfAProcessorMachine` probably failed once in 7 runs, with all tests of separate machines at once on 4 CPUs. Its verdict was not kept.
+- `record/TestQuietSwitchoverAfterInterruptedCommit` and `backbone/TestSilentNextHopCausesUnreachable` now pass, but nobody has traced why. They stay expected failures until then.
+- A tester's record once had 266,982 announcements of an older version, from 3 s after a crash of a ready router. Its sender could reorder versions then, and 46 later rounds had none.
+- The wait of a commit's work for a slow standby has no total limit. End-of-RIB took 12 s beside one.
+- `fib_change_count` omits changes of backups and multipath sets, so a test that requires no FIB change cannot see those.
+- With 500,000 commented list entries, a merge of one line takes 26 s of its 30, and `support-bundle` omits the config. A wrong IS-IS password or a card's crash may escape a rollout's judgment.
+- By reading: a commit while a card is late may withdraw a live route. A reassigned IS-IS ID briefly misroutes covered BGP paths. An IPv4-only shortest link leaves IPv6 without a route.
