@@ -110,6 +110,8 @@ Each replays at the commit named. No check and no router code has changed for th
 
 - Seed 10008638 at 250d69cf (`unexplained-route`): a commit lowers a neighbor's `maximum_prefixes`, and the active processor stops 20 ms later. Without nonstop routing, the successor
   advertises that neighbor's stale route under the new export policy. No fix has been tried.
+- Untraced seeds: 11004106 at 73d76b64 (`wrong-entry`) and 14012112 at 256d67ea (`wrong-backup`). Five more failed on commits that were later rebased: `wrong-entry` just after an IGP cut,
+  `unexplained-route`, `expired-route`, and one each beside and without a late card.
 - `exitnotify.TestExitIsNoticedBeforeTheDescriptorsClose` failed once, with three packages on 4 CPUs: its notice came only 49 µs before the end of the output. It passed 50 runs on idle CPUs and 28
   beside 12 busy loops.
 - `backbone/TestNeighborsNoticeNoFailureOfAProcessorMachine` probably failed once in 7 runs, with all tests of separate machines at once on 4 CPUs. Its verdict was not kept.
