@@ -73,13 +73,13 @@ func TestExpiryReducesASetToALiveMember(t *testing.T) {
 		{100, makeEntry(thirdMember, attachedHost), makeEntry(thirdMember, attachedHost)},
 		{secondMember, makeEntry(thirdMember, attachedHost), makeEntry(thirdMember, route.NoPort)},
 		{secondMember, makeEntry(thirdMember, mixedSet), makeEntry(thirdMember, route.NoPort)},
-		{thirdMember, makeEntry(thirdMember, mixedSet), route.Entry{Source: getSource(secondMember), Port: attachedHost, Stale: true}},
+		{thirdMember, makeEntry(thirdMember, mixedSet), route.Entry{}},
 	} {
 		filter := replica.newExpiryFilter()
 		filter.addExpiredNeighbor(getSource(test.expiredPort), test.expiredPort, route.IPv4, expiredRoutes{hasUnmarked: true})
 		for _, port := range []route.PortID{firstMember, secondMember, thirdMember} {
 			if port != test.expiredPort {
-				filter.addLiveNeighbor(getSource(port), port, route.IPv4, Deadline{})
+				filter.addLiveNeighbor(getSource(port), port, route.IPv4)
 			}
 		}
 		if actual := filter.apply(route.IPv4, test.entry); actual != test.expected {

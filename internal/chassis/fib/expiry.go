@@ -163,7 +163,7 @@ func (r *Replica) expireFamily(family route.Family, now time.Time) (changeCount 
 			}
 			needsWithdrawal[source], state.StaleDeadline, state.HasStaleMarks = true, Deadline{}, false
 		case state.Up:
-			filter.addLiveNeighbor(source, port, family, state.StaleDeadline)
+			filter.addLiveNeighbor(source, port, family)
 		}
 		r.directory.Neighbors[source] = neighbor
 	}

@@ -1,8 +1,6 @@
 package fib
 
 import (
-	"cmp"
-	"math"
 	"net/netip"
 	"runtime"
 	"sync/atomic"
@@ -24,11 +22,9 @@ type expiryFilter struct {
 	isRecent [MaxSource + 1]route.FamilySet
 	// The last element of ports stands for all recursive next hops, and the neighbors that supply them.
 	ports [route.FirstRecursiveNextHop + 1][route.FamilyCount]struct {
-		// liveSource is a neighbor on the port whose routes are all valid. Of those it has the first stale deadline,
-		// liveDeadline, so an entry that names it outlives the path of none of them.
-		liveSource   route.SourceID
-		liveDeadline int64
-		hasExpiry    bool
+		// liveSource is a neighbor on the port whose routes are all valid.
+		liveSource route.SourceID
+		hasExpiry  bool
 	}
 	hasLiveSource, hasExpiry route.FamilySet
 	// hasExpiredIGP ends every path with a recursive next hop.
@@ -68,7 +64,7 @@ func (f *expiryFilter) filterMembers(family route.Family, entry route.Entry, mem
 		case member == entry.Port:
 		case state.hasExpiry:
 			isIntact = false
-		case backup == route.NoPort || state.liveSource != route.NoSource:
+		case backup == route.NoPort || member.IsPort() && state.liveSource != route.NoSource:
 			backup = member
 		}
 	}
@@ -111,7 +107,7 @@ func (f *expiryFilter) removeNeighborPaths(family route.Family, entry route.Entr
 	if !f.entries.contains(family, entry) {
 		return entry
 	}
-	if source := f.ports[f.getIndex(entry.Backup)][family].liveSource; source != route.NoSource && entry.Backup != route.NoPort {
+	if source := f.ports[f.getIndex(entry.Backup)][family].liveSource; source != route.NoSource && entry.Backup.IsPort() {
 		return route.Entry{Source: source, Port: entry.Backup, Stale: true}
 	}
 	hasOtherSource := f.ports[f.getIndex(entry.Port)][family].liveSource != route.NoSource
@@ -139,19 +135,13 @@ func (f *expiryFilter) addRemovedSources(directory *Directory, family route.Fami
 	}
 }
 
-func (f *expiryFilter) addLiveNeighbor(source route.SourceID, port route.PortID, family route.Family, staleDeadline Deadline) {
+func (f *expiryFilter) addLiveNeighbor(source route.SourceID, port route.PortID, family route.Family) {
 	f.hasLiveSource[family] = true
-	deadline := int64(math.MaxInt64)
-	if !staleDeadline.IsZero() {
-		deadline = staleDeadline.UnixNano()
+	if state := &f.ports[getFilterIndex(port)][family]; port != route.NoPort {
+		state.liveSource = max(state.liveSource, source) // Every card selects the same one.
 	}
-	for _, index := range []route.PortID{getFilterIndex(port), f.basePorts[port]} {
-		state := &f.ports[index][family]
-		// Every card selects the same one.
-		isFirst := cmp.Or(cmp.Compare(deadline, state.liveDeadline), cmp.Compare(state.liveSource, source)) < 0
-		if index != route.NoPort && (state.liveSource == route.NoSource || isFirst) {
-			state.liveSource, state.liveDeadline = source, deadline
-		}
+	if basePort := f.basePorts[port]; basePort != route.NoPort {
+		f.ports[basePort][family].liveSource = source // A base port is never a backup, so this one is not promoted.
 	}
 }
 
@@ -212,7 +202,7 @@ func (r *Replica) HideExpired(now time.Time, recoveryExtension time.Duration) (n
 				filter.addExpiredNeighbor(source, port, family, expired)
 				filter.isRecent[source&MaxSource][family] = !hasPassed(Deadline{state.GetNextDeadline()}, replacementTimeout)
 			} else if state.Up {
-				filter.addLiveNeighbor(source, port, family, state.StaleDeadline)
+				filter.addLiveNeighbor(source, port, family)
 			}
 		}
 	}

@@ -125,15 +125,13 @@ func TestPoolReusesTheIndexesOfReplacedEntries(t *testing.T) {
 
 func TestRecursiveBackupEndsWithAnyNeighborThatCouldHaveSuppliedIt(t *testing.T) {
 	var filter expiryFilter
-	filter.addLiveNeighbor(2, 2, route.IPv4, Deadline{})
-	filter.addLiveNeighbor(7, route.FirstRecursiveNextHop, route.IPv4, Deadline{})
-	filter.addLiveNeighbor(3, route.FirstRecursiveNextHop, route.IPv4, Deadline{time.Unix(1, 0)})
-	filter.addLiveNeighbor(6, route.FirstRecursiveNextHop, route.IPv4, Deadline{time.Unix(2, 0)})
+	filter.addLiveNeighbor(2, 2, route.IPv4)
+	filter.addLiveNeighbor(3, route.FirstRecursiveNextHop, route.IPv4)
 	filter.addExpiredNeighbor(4, 4, route.IPv4, expiredRoutes{hasUnmarked: true})
 	valid := route.Entry{Source: 2, Port: 2, Backup: farID}
 	expired := route.Entry{Source: 4, Port: 4, Backup: farID}
-	if filter.apply(route.IPv4, valid) != valid || filter.apply(route.IPv4, expired) != (route.Entry{Source: 3, Port: farID, Stale: true}) {
-		t.Error("a recursive backup must stay with a valid entry, and replace an expired one until the first deadline")
+	if filter.apply(route.IPv4, valid) != valid || filter.apply(route.IPv4, expired) != (route.Entry{}) {
+		t.Error("a recursive backup must stay with a valid entry, and never replace an expired one")
 	}
 	filter.addExpiredNeighbor(5, route.FirstRecursiveNextHop, route.IPv4, expiredRoutes{hasUnmarked: true})
 	filter.isRecent[5][route.IPv4] = true

@@ -28,8 +28,6 @@ type worker struct {
 	sourceHeads []int32
 	// awaitedByPort holds, in recovery mode, an awaited neighbor of each port that has one.
 	awaitedByPort []*adjRIBIn
-	// awaitedIndirectly holds those whose next hops are other hosts: loopback neighbors and route servers.
-	awaitedIndirectly []*adjRIBIn
 	// awaitedBackups is a result of findAwaitedBackup.
 	awaitedBackups []route.PortID
 	// sourceColumns holds, by SourceID, the index plus 1 of a column of matrix.
@@ -95,13 +93,10 @@ func (w *worker) startPass(t *table, isDirty bool) {
 	w.sourceColumns = hotloop.Resize(w.sourceColumns, len(w.topology.neighbors))
 	w.loader.startPass(t)
 	w.multipath.lastMembers = w.multipath.lastMembers[:0]
-	w.awaitedByPort, w.awaitedIndirectly, w.omitsBackupPorts = nil, nil, failpoint.IsEnabled("omit-backup-port")
+	w.awaitedByPort, w.omitsBackupPorts = nil, failpoint.IsEnabled("omit-backup-port")
 	for neighbor := range w.topology.iterateNeighbors {
 		if in := neighbor.received[t.family]; t.isRecovering && in.getResendState().isAwaited {
 			w.awaitedByPort = hotloop.SetElement(w.awaitedByPort, int(in.getPort()), in)
-			if in.hasIndirectNextHops() {
-				w.awaitedIndirectly = append(w.awaitedIndirectly, in)
-			}
 		}
 	}
 }
@@ -110,7 +105,7 @@ func (w *worker) startPass(t *table, isDirty bool) {
 func (w *worker) finishPass() {
 	w.flushResults()
 	w.table, w.topology, w.loader.table = nil, nil, nil
-	w.awaitedByPort, w.awaitedIndirectly = nil, nil
+	w.awaitedByPort = nil
 	clear(w.views)
 }
 
@@ -378,6 +373,25 @@ func (w *worker) applyDecision(item *selectionItem, result *rowDecision, hasPath
 	case result.backup != nil && !w.omitsBackupPorts:
 		state.entry.Backup = result.backup.Port
 	}
+}
+
+// findAwaitedBackup lists in w.awaitedBackups the item's backup ports that are up and whose
+// neighbor may still resend the prefix. It returns the neighbor on the first, or nil.
+func (w *worker) findAwaitedBackup(item *selectionItem, rowIndex int) *Neighbor {
+	if len(w.awaitedByPort) == 0 {
+		return nil
+	}
+	w.awaitedBackups = slices.DeleteFunc(w.topology.appendBackups(w.awaitedBackups[:0], item.state.entry), func(port route.PortID) bool {
+		if int(port) >= len(w.awaitedByPort) || w.awaitedByPort[port] == nil || !w.topology.isPortUp(port, w.table.family) {
+			return true
+		}
+		in := w.awaitedByPort[port]
+		return w.getCell(in.neighbor.source, rowIndex) != 0 || !in.mayResend(item.id)
+	})
+	if len(w.awaitedBackups) == 0 {
+		return nil
+	}
+	return w.awaitedByPort[w.awaitedBackups[0]].neighbor
 }
 
 // installPath makes path the item's best path, without a backup.
