@@ -3,8 +3,6 @@
 package router
 
 import (
-	"net/netip"
-	"slices"
 	"strings"
 	"testing"
 
@@ -14,13 +12,12 @@ import (
 // The prefixes need 1,000 multipath sets more than the router has. A quiet switchover must leave each set where it is.
 func TestSwitchoverAtMultipathSetLimitChangesNoEntry(t *testing.T) { checkSwitchoverWithSets(t, 9192) }
 
-// Every set fits.
 func TestSwitchoverAtMultipathSetLimitChangesNoEntryControl(t *testing.T) {
 	checkSwitchoverWithSets(t, 8000)
 }
 
 func checkSwitchoverWithSets(t *testing.T, prefixCount int) {
-	const setLimit, clientCount, switchoverCount = 8192, 128, 2
+	const setLimit, clientCount, switchoverCount = 8192, 128, 3
 	r := newSerialRouter(t)
 	r.config["bgp"].(fields)["maximum_paths"] = 2
 	first, second := r.startRouteServers()
@@ -33,7 +30,6 @@ func checkSwitchoverWithSets(t *testing.T, prefixCount int) {
 			return attributes
 		})
 	}
-	// The sets go to other prefixes than the first ones, with which a new standby starts.
 	announceRange(first, 0, prefixCount)
 	announceRange(second, prefixCount/2, prefixCount)
 	r.waitForPathCount(defaultTimeout, 2*prefixCount-prefixCount/2+2)
@@ -44,19 +40,24 @@ func checkSwitchoverWithSets(t *testing.T, prefixCount int) {
 	})
 	for round := range switchoverCount {
 		r.waitUntilIdleAndReady()
-		backups, previous := map[netip.Prefix]string{}, r.getRedundancy()
+		before, changeCount, previous := map[fibEntry]bool{}, r.countFIBChanges(), r.getRedundancy()
 		for _, entry := range queryJSON[fibEntry](r, "show", "fib", "--card", "0") {
-			backups[entry.Prefix] = entry.Backup
+			before[entry] = true
 		}
 		r.runCommand("switchover")
 		r.waitForTakeover(previous)
 		r.waitUntilIdle()
-		changed := slices.DeleteFunc(queryJSON[fibEntry](r, "show", "fib", "--card", "0"), func(entry fibEntry) bool {
-			return entry.Backup == backups[entry.Prefix]
-		})
-		if len(changed) > 0 {
-			t.Fatalf("switchover %d has changed the backup of %d entries, expected 0. That of %s was %s, and is %s",
-				round+1, len(changed), changed[0].Prefix, backups[changed[0].Prefix], changed[0].Backup)
+		differingCount := 0
+		for _, entry := range queryJSON[fibEntry](r, "show", "fib", "--card", "0") {
+			if !before[entry] {
+				differingCount++
+			}
+		}
+		if count := r.countFIBChanges() - changeCount; count != 0 || differingCount != 0 {
+			t.Errorf("switchover %d has made %d FIB changes, and %d entries differ, expected 0", round+1, count, differingCount)
+		}
+		if round == 0 {
+			r.killProcesses(processorNames[previous.Slot])
 		}
 	}
 }
