@@ -187,13 +187,16 @@ func (m *Model) AllowFlush(index int) {
 func (m *Model) AllowOmission(index, prefix int, isInstalled bool) {
 	isUnsettled := !isInstalled && len(m.revisions) > 1 && m.revisions[len(m.revisions)-2].supersededAt > m.settledTime
 	for other := range m.sources {
-		h, stateCount := &m.sources[other].prefixes[prefix], 0
-		for _, st := range h.states {
+		paths := map[Path]bool{}
+		for _, st := range m.sources[other].prefixes[prefix].states {
 			if st.supersededAt > m.settledTime {
-				stateCount++
+				paths[st.Path] = true
 			}
 		}
-		isUnsettled = isUnsettled || (other != index || !isInstalled) && (stateCount > 1 || m.MayFlush(other))
+		if m.MayFlush(other) {
+			paths[Path{}] = true
+		}
+		isUnsettled = isUnsettled || (other != index || !isInstalled) && len(paths) > 1
 	}
 	if h := &m.sources[index].prefixes[prefix]; isUnsettled {
 		if h.absentUntil = max(h.absentUntil, m.getTime()); h.isStale {
