@@ -115,6 +115,7 @@ Start with [nonstop-routing](nonstop-routing.md), [fib-stream](fib-stream.md) an
 
 - [missed-targets](missed-targets.md): Each missed target, with its roofline and the designs that were tried
 - [where-the-time-goes](where-the-time-goes.md): The phases of a recovery and of a route change, against their limits
+- [cost-of-the-first-fixes](cost-of-the-first-fixes.md): The main benchmarks before and after the first fixes that followed 00381d8b
 - [takeover-chain](takeover-chain.md): Two attempts to shorten a takeover
 - [nonstop-performance](nonstop-performance.md): The first tuning of nonstop routing
 - [takeover-prefault](takeover-prefault.md): Faulting in the tables' memory at a takeover

@@ -121,3 +121,5 @@ Each replays at the commit named. No check and no router code has changed for th
 - `fib_change_count` omits changes of backups and multipath sets, so a test that requires no FIB change cannot see those.
 - With 500,000 commented list entries, a merge of one line takes 26 s of its 30, and `support-bundle` omits the config. A wrong IS-IS password or a card's crash may escape a rollout's judgment.
 - By reading: a commit while a card is late may withdraw a live route. A reassigned IS-IS ID briefly misroutes covered BGP paths. An IPv4-only shortest link leaves IPv6 without a route.
+- By reading: the standby offers its RPKI records only once, so after a failed offer older ones can replace them. A route that gains `no-export` while a neighbor is not reading can stay
+  until End-of-RIB, if the loss of both processors and a switchover precede that neighbor's return. A rollback that keeps the tokens does not name those that it would have removed.
