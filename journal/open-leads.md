@@ -123,3 +123,4 @@ Each replays at the commit named. No check and no router code has changed for th
 - By reading: a commit while a card is late may withdraw a live route. A reassigned IS-IS ID briefly misroutes covered BGP paths. An IPv4-only shortest link leaves IPv6 without a route.
 - By reading: the standby offers its RPKI records only once, so after a failed offer older ones can replace them. A route that gains `no-export` while a neighbor is not reading can stay
   until End-of-RIB, if the loss of both processors and a switchover precede that neighbor's return. A rollback that keeps the tokens does not name those that it would have removed.
+- Seeds 16002094, 16003480 and 16004379 of 5,000 at ce570fe3 (`lost-entry`) are untraced. The narrower permission for an omission beside a late card may be what shows them.

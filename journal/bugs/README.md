@@ -239,6 +239,7 @@ Design decisions have [their own index](../README.md).
 
 - [A card's BFD waits for the lock of a TCP socket](bfd-waits-for-socket-lock.md)
 - [A card that was cut off from a starved processor forwarded with an outdated FIB](cut-off-card-keeps-outdated-fib.md)
+- [A starved processor without work is sometimes replaced](idle-starved-processor-is-replaced.md)
 - [The watchdog was late without bound on contended CPUs](late-watchdog.md)
 - [A long selection pass ended the standby](long-selection-ends-standby.md)
 - [A thread that is being created keeps the old priority](new-thread-keeps-old-priority.md)
